@@ -164,7 +164,8 @@ fn two_that_are_both_behind_it_share_the_move() {
 fn so_do_two_offline_ties() {
     let mut yard = two_boxes();
     yard.play(1, r#"{"op":"create","shape":"P","kind":"box","x":5,"w":130}"#);
-    let ties = ["w", "x"].map(|it| format!(r#"{{"op":"define","constraint":"{it}","eq":"A.{it} = P.{it}"}}"#));
+    let ties =
+        ["w", "x"].map(|it| format!(r#"{{"op":"define","constraint":"{it}","eq":"A.{it} = P.{it}"}}"#));
     let changes = yard.edit_offline(ties);
     assert_eq!(changes.map(|it| yard.distance(it, "B")), [30, 5], "one is named for all of it");
 }

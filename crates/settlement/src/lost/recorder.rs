@@ -235,7 +235,8 @@ impl Recorder {
         Replayed { keeps, shares, .. }: &Replayed,
         severed: &Severed,
     ) {
-        let (shared, mut keeps) = (super::shared_keeps::insert(&mut self.rows, &self.gestures, layout, shares), keeps.clone());
+        let (shared, mut keeps) =
+            (super::shared_keeps::insert(&mut self.rows, &self.gestures, layout, shares), keeps.clone());
         keeps.retain(|place, _| !shared.contains(place));
         let causes = std::mem::take(&mut self.cut.causes).of(layout, &keeps, severed);
         let rows = self.gestures.rows_for_keeps(layout, &keeps, &causes, self.cut.is_at_level_6());

@@ -13,11 +13,20 @@ use crate::notes::{self, Place};
 use crate::shares::Shares;
 
 /// Puts them among a cut's rows, before the layout has the corrected keeps. Returns the places that they account for in full.
-pub(super) fn insert(rows: &mut Vec<Row>, gestures: &Gestures, layout: &Layout, shares: &Shares) -> BTreeSet<Place> {
+pub(super) fn insert(
+    rows: &mut Vec<Row>,
+    gestures: &Gestures,
+    layout: &Layout,
+    shares: &Shares,
+) -> BTreeSet<Place> {
     if shares.is_empty() {
         return BTreeSet::new();
     }
-    let steps = || rows.iter().enumerate().filter_map(|(at, it)| if let Row::Replaced(it) = it { Some((at, it)) } else { None });
+    let steps = || {
+        rows.iter()
+            .enumerate()
+            .filter_map(|(at, it)| if let Row::Replaced(it) = it { Some((at, it)) } else { None })
+    };
     let set_anew = BTreeSet::from_iter(steps().flat_map(|it| &it.1.keeps).map(|it| (it.0, &it.1)));
     let (mut new, mut shared) = (BTreeMap::<Priority, Replaced>::new(), BTreeSet::new());
     for (place @ (shape, field), shares) in shares {
@@ -27,9 +36,11 @@ pub(super) fn insert(rows: &mut Vec<Row>, gestures: &Gestures, layout: &Layout, 
         if !is_whole || set_anew.contains(&(*shape, field)) {
             continue;
         }
-        let later = shares[1..].iter().map(|it| Some(Slot { version: Priority::default(), keep: it.1.clone() }));
+        let later =
+            shares[1..].iter().map(|it| Some(Slot { version: Priority::default(), keep: it.1.clone() }));
         for ((edit, _), slot) in shares.iter().zip([layout.raw().slot(attr)].into_iter().chain(later)) {
-            let row = new.entry(*edit).or_insert_with(|| gestures.row_of_overdue(*edit).expect("it is overdue"));
+            let row =
+                new.entry(*edit).or_insert_with(|| gestures.row_of_overdue(*edit).expect("it is overdue"));
             row.keeps.push((*shape, field.clone(), slot));
         }
         shared.insert(place.clone());
