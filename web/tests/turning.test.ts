@@ -27,3 +27,20 @@ scenario(
     await bob.says("problem", /cannot be turned: P is tied to A/);
   },
 );
+
+const watched = [...layout, { check: "reach", rule: "P.x2 - A.x >= 250" }];
+
+scenario("two turns at once leave one check, and the loser is told", { layout: watched }, async (scene) => {
+  const { ann, bob } = scene;
+  await bob.setOnline(false);
+  for (const tab of [ann, bob]) {
+    await tab.select("A");
+    await tab.the("clockwise").click();
+    await tab.has({ "A.w": 60 });
+  }
+  await ann.sync();
+  await bob.setOnline(true);
+  await bob.sync();
+  await bob.the("losses-open").click();
+  await bob.says("loss", /Your check .* was rejected: .* theirs stands/);
+});

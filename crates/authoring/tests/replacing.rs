@@ -29,7 +29,8 @@ fn make(layout: &mut Layout, writer: u64, request: Request) -> Edit {
 /// Gives the messages of the rejections.
 fn judge(layout: &mut Layout) -> Vec<String> {
     *layout = Layout::load(&layout.checkpoint()).unwrap();
-    let ruling = Ruling { verdicts: layout.judge_after(&[]), ..Ruling::default() };
+    let mut ruling = Ruling { verdicts: layout.judge_after(&[]), ..Ruling::default() };
+    layout.reject_second_checks(&[], &mut ruling.verdicts);
     layout.apply_ruling(&ruling);
     layout.solve();
     ruling.verdicts.rejected.iter().map(|it| it.message()).collect()
@@ -291,10 +292,52 @@ fn a_freeze_that_comes_second_and_would_strand_a_constraint_that_holds_by_chance
     assert!(!has_freeze(turn, &["A", "B"]));
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "both turns' checks stay")]
 fn two_concurrent_turns_leave_one_set_of_checks() {
     let (layout, _) = meeting(vec![turn("C.x = A.x", [0, 9])], vec![turn("C.right = A.right", [0, -9])]);
     assert_eq!(layout.check_count(), 1, "both turns' checks stay");
+}
+
+fn turns(rules: &[&str]) -> Vec<Request> {
+    rules.iter().zip(1..).map(|(rule, y)| turn(rule, [0, y])).collect()
+}
+
+#[test]
+fn so_they_do_however_often_each_has_turned_it_and_the_loser_is_told() {
+    let [hers, his] = [["C.x = A.x", "C.y = A.y + 1"], ["C.right = A.right", "C.y = A.y + 2"]];
+    for (own, other, lot) in [(1, 1, 1), (1, 2, 1), (1, 2, 2), (2, 1, 1), (2, 2, 1), (2, 2, 2)] {
+        let (layout, messages) = judged_in_lots_of(lot, turns(&hers[..own]), turns(&his[..other]));
+        assert_eq!(rules(&layout), [hers[own - 1]]);
+        assert!(messages.len() == other && messages[0].ends_with("theirs stands"), "{messages:?}");
+    }
+    assert_eq!(rules(&meeting(Vec::new(), turns(&his)).0), [his[1]], "one author has no rival");
+}
+
+#[test]
+fn of_two_turns_that_are_pending_together_the_one_that_is_judged_first_keeps_its_check() {
+    for is_later_in_flight in [false, true] {
+        let (mut layout, _) = meeting(Vec::new(), vec![set("B.h", 1)]);
+        let [earlier, later] = [(3, "C.x = A.x"), (4, "C.right = A.right")]
+            .map(|(writer, rule)| make(&mut layout.clone(), writer, turn(rule, [0, 9])));
+        assert!(earlier.priority() < later.priority());
+        layout.apply(&later);
+        let first = if is_later_in_flight { layout.judge_after(&[]) } else { Default::default() };
+        layout.apply(&earlier);
+        let mut second = layout.judge_after(&[&first]);
+        layout.reject_second_checks(&[&first], &mut second);
+        for verdicts in [first, second] {
+            layout.apply_ruling(&Ruling { verdicts, ..Ruling::default() });
+        }
+        assert_eq!(rules(&layout), [if is_later_in_flight { "C.right = A.right" } else { "C.x = A.x" }]);
+    }
+}
+
+#[test]
+fn a_namesake_that_replaced_nothing_does_not_keep_a_turned_check_out() {
+    let (mut layout, _) = meeting(Vec::new(), vec![set("B.h", 1)]);
+    let mut unaware = layout.clone();
+    make(&mut unaware, 5, uncheck());
+    make(&mut layout, 3, turn("C.x = A.x", [0, 9]));
+    layout.apply(&make(&mut unaware, 6, check("C.w = A.w")));
+    assert_eq!((judge(&mut layout), layout.check_count()), (vec![], 2));
 }

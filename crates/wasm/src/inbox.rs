@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use loft_copy::{LocalCopy, Matter, Report};
 use loft_editor::Host;
-use loft_layout::{Handle, Piece, Request, Value, attribute_name, format_mm, parse_identity};
+use loft_layout::{Handle, Piece, Request, Subject, Value, attribute_name, format_mm, parse_identity};
 use loft_settlement::lost::Key;
 use serde::Deserialize;
 use serde_json::{Value as Json, json};
@@ -64,6 +64,9 @@ fn describe(copy: &LocalCopy, report: &Report) -> Json {
                 "sure": report.sure,
                 "canRestore": !report.pieces.is_empty(),
             })
+        }
+        Matter::Rejected { rejection, eq } if rejection.subject == Subject::Check => {
+            json!({"message": format!("Your check {eq} was rejected: {}", rejection.message())})
         }
         Matter::Rejected { rejection, eq } => json!({"reason": rejection.reason.as_str(), "eq": eq}),
         Matter::Unfrozen(rejection) => json!({"message": rejection.message()}),

@@ -371,8 +371,11 @@ impl Editor {
                 Some(sign) => Problem::barred(&eq, sign),
                 None => Problem::clash(layout, rejection.reason, Some((&eq, &request)), others),
             };
-            if let (Request::Check { .. }, Some(sign)) = (&request, &rejection.freeze) {
-                let message = format!("It rests on a change that was kept out by {sign}.");
+            if let Request::Check { .. } = request {
+                let message = match &rejection.freeze {
+                    Some(sign) => format!("It rests on a change that was kept out by {sign}."),
+                    None => "A colleague turned or replaced it at the same time, and theirs stands.".into(),
+                };
                 return Problem {
                     title: "Your check was rejected".into(),
                     message,

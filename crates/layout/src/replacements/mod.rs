@@ -9,6 +9,7 @@
 //!
 //! A check is replaced in the same way: by a definition, or by a check that has [premises].
 
+mod contests;
 mod fallback;
 mod pairing;
 mod premises;

@@ -91,6 +91,11 @@ impl Rejection {
             None => {}
         }
         match self.reason {
+            Reason::Duplicate if self.subject == Subject::Check => {
+                format!(
+                    "the check {name} was turned or replaced by somebody else at the same time, and theirs stands"
+                )
+            }
             _ if self.subject != Subject::Constraint => self.message_on_freeze(),
             Reason::Cycle if others.is_empty() => format!("{name} would make an attribute depend on itself"),
             Reason::Cycle => format!("{name} would close a cycle with {others}"),

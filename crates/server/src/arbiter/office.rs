@@ -313,6 +313,7 @@ impl Office {
             rebase,
             is_mended,
             is_judging,
+            level: ledger.level(),
         };
         self.hearing = Some((decision, if is_judging { ledger.reach().batches } else { self.heard.clone() }));
         self.docket.hear(cx, case);
