@@ -245,7 +245,7 @@ impl Recorder {
 
     /// Whether the cut in hand [divides](crate::shares) those.
     pub fn divides_keeps(&self) -> bool {
-        !self.cut.is_at_level_7()
+        self.cut.rules == Rules::Level8
     }
 
     /// Takes in an edit that is about to be settled. The shapes that it deletes must be up to date.
