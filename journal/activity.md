@@ -71,3 +71,4 @@ A thaw writes every pinned value. After three freezes and thaws of 53,000 shapes
 it is now passed and not measured. Its row must still be read and taken back, and a list past three of them still takes seconds.
 
 A later edit of the thaw's gesture, in the same cut, has no row of its own, so passing the thaw hid its write from the list and from followers. Seed 563 of the follower's test found that. A thaw is now passed only if all that it wrote is still its own.
+Seed 730 found that a freeze's row lacks an empty attribute which had been taken away, since the two compare as equal. Those are now looked for among its shapes.

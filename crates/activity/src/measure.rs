@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use fixedbitset::FixedBitSet;
 use loft_layout::{Attr, Field, Id, Layout, Value};
 use loft_settlement::lost::Replaced;
-use loft_solver::{Con, Solver};
+use loft_solver::{ABSENT, Con, Solver};
 
 use crate::effect::{Effect, MOST_SUBJECTS, Named, Shift};
 
@@ -151,7 +151,16 @@ pub(crate) fn reach(layout: &Layout, row: &Replaced) -> Vec<Attr> {
     let own = places(row).filter_map(|(shape, field)| raw.attr_of(shape, field)).chain(strays(layout, row));
     let own = own
         .chain(places(row).filter_map(|(shape, field)| Some(raw.rival_of(raw.find_shape(shape)?, field)?.1)));
+    let own = own.chain(revived(layout, row));
     downstream(layout, own.chain(constraints.flat_map(|con| adjustable(solver, con))))
+}
+
+/// The attributes that had been taken away unseen by a step's freezes. Its row lacks those whose pins are empty.
+fn revived(layout: &Layout, row: &Replaced) -> Vec<Attr> {
+    let made = row.freezes.then(|| layout.raw().freezes()).into_iter().flatten();
+    let made = made.filter(|(id, _)| id.with_part(0) == row.edit);
+    let shapes = made.flat_map(|(_, it)| it.frozen().iter().map(|it| it.resolve(row.edit))).collect();
+    further_attrs(layout, &shapes).filter(|&it| layout.raw().solver().written(it).0 == ABSENT).collect()
 }
 
 /// Whether a step is a thaw, and no more, given the layout that it left. A later edit of its gesture may share its row.

@@ -11,7 +11,8 @@ use rustc_hash::FxHashSet;
 use crate::catalogue::Subject;
 use crate::focus::Focus;
 use crate::measure::{
-    downstream, is_behind_curtain, is_plain_thaw, measure, moves_curtain, only_writes, reach, strays, takes_nothing_away,
+    downstream, is_behind_curtain, is_plain_thaw, measure, moves_curtain, only_writes, reach, strays,
+    takes_nothing_away,
 };
 use crate::ripple::{Ripples, Shared};
 use crate::tally::Tally;

@@ -106,7 +106,8 @@ pub(crate) fn replay(
     order: RemovalOrder,
     library: &mut dyn Library,
 ) -> Result<Replayed, AnnalsError> {
-    let Reopened { from_us: Some(from_us), is_certain, written, belated, traced, naming, sharing } = reopened else {
+    let Reopened { from_us: Some(from_us), is_certain, written, belated, traced, naming, sharing } = reopened
+    else {
         return Ok(Replayed::default());
     };
     let mut past = Past { belated, ..Past::default() };

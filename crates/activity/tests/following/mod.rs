@@ -247,3 +247,19 @@ fn a_follower_hears_of_a_write_that_follows_a_thaw_in_one_gesture() {
     while follower.go_on(&mut yard, 9) {}
     assert_eq!(follower.mirror, lines(&yard.live));
 }
+
+/// From seed 730.
+#[test]
+fn a_follower_hears_of_an_empty_attribute_that_a_late_freeze_brings_back() {
+    let (mut yard, mut follower) = (two_boxes(), Follower::default());
+    let set = |value| Request::Set { values: vec![("A.deck".into(), value)] };
+    yard.edit(1, &set(Value::Text(String::new()))).inspect(|_| yard.cut());
+    let late =
+        yard.live.clone().author(Writer::from_random(9), yard.tick(), &freeze("aft", "A")).unwrap().edit;
+    yard.edit(1, &set(Value::Absent)).inspect(|_| yard.cut());
+    while follower.go_on(&mut yard, 9) {}
+    yard.take(late);
+    yard.cut();
+    while follower.go_on(&mut yard, 9) {}
+    assert_eq!((yard.live.get("A.deck").is_some(), follower.mirror), (true, lines(&yard.live)));
+}
