@@ -32,3 +32,6 @@ a ruling that seals copies the table, a run's first trimming lists every stream,
 ## An aged cluster to measure
 
 `node/examples/age.rs` runs the product's servers on the folders of `loft up`, in virtual time. Writing a ledger by hand would have taken seconds, but would have aged only the tables that we had thought of.
+
+A first trial had 15 days' past, 2,000 shapes and 300 edits a second, in a debug build on a machine at a load of 120. By turns, a server took 158, 179 and 176 ms a second when new, and 178, 191 and 193 when aged.
+That is 7 to 12% more. In an earlier profile, 3% of an aged server was the vectors' assertions, which a release build leaves out, and 1% the writers' maps. The rest was not traced.
