@@ -25,3 +25,21 @@
 **The write from beyond the reach.** We looked again, now that the trailing copy remembers more. That is bounded too, and the bound in the earlier note holds for any bounded memory. It stays a known issue.
 
 **The fix was undone.** Seed 1004 of the plans' check then failed. Ann and Ben each turned a block, apart, and Ben turned it again. His first turn was an echo of hers, so her turn ceased to show and she was not told, though he had never seen it. A silent loss is worse than a false notice. Counting only a third person's change was not tried.
+
+## A second fix
+
+The first failed because it guessed that the author had the earlier write. So the edit must say. It cannot name that write, since the layout has only the later.
+
+| option | against |
+|---|---|
+| Layouts keep the covered writes | Which are covered depends on the order of arrival, and snapshots of equal layouts must be equal |
+| Rulings list them, and layouts keep that list | Covers groups too, but changes rulings, snapshots, patches and digests, and each edit must look through the list |
+| Running copies remember them | Not the usual case, a copy that opens the next day. It also adds to every merge |
+| Assume that an edit which is on time had all that was settled before it | Not so just after a cut's bound, and the loss would be silent |
+| The edit carries its author's vector | Exact, but a hundred bytes, and settlement knows no edit's batch |
+| **The edit says how many rulings its author had** | Chosen. A ruling depends on all that it cuts, so this proves what was seen, in two to five bytes |
+
+Settlement notes the ruling that cut each open write. An edit that names a write, or replaces its own, also gives up the earlier equal ones that it had by that proof. The two turns that undid the first fix are told, since Ben had no ruling with Ann's.
+An undo or a take-back says nothing, since its author means only their own write to go. Nor do a drag's later steps, unless they name a colleague's write. Only shapes that have had two equal open writes are looked at.
+
+**Still open,** each with a test that is expected to fail. Somebody who had both writes, but not yet their ruling, causes the notice: that is a second or two, or as long as a site is cut off. And so does a group that was brought to one place from two ends.

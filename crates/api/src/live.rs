@@ -154,10 +154,14 @@ impl Live {
         after: Option<EditId>,
         is_large: bool,
     ) -> Result<Draft, Problem> {
-        let writers = self.writers.clone();
+        let (writers, level) = (self.writers.clone(), self.host.level());
         let draft = move |layout: &mut Layout, Moment { visible, time_us }| {
             let request = request.with_loosening(layout);
-            Ok(Draft::new(writers.rehearse(author, layout, time_us, &request, after)?, visible))
+            let mut authored = writers.rehearse(author, layout, time_us, &request, after)?;
+            if level >= loft_wire::Level::RULINGS_HAD {
+                authored.state_rulings(visible.rulings);
+            }
+            Ok(Draft::new(authored, visible))
         };
         if is_large { self.visit_clone(draft).await? } else { self.visit(draft).await? }
     }

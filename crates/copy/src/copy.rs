@@ -47,6 +47,8 @@ pub struct LocalCopy {
     pub(crate) outbox: Outbox,
     pub(crate) own: Own,
     author: Author,
+    /// The number of the last edit's gesture.
+    last_gesture: Option<u32>,
     pub(crate) on_branch: Option<Box<crate::branch::OnBranch>>,
     pub(crate) shelving: crate::shelving::Shelving,
     pub(crate) inbox: Inbox,
@@ -124,6 +126,7 @@ impl LocalCopy {
             shelving: crate::shelving::Shelving::new(outbox.writers()),
             outbox,
             author: Author::default(),
+            last_gesture: None,
             on_branch: None,
             inbox: Inbox::new(config.inbox_user()),
             telling: Telling::default(),
@@ -185,6 +188,14 @@ impl LocalCopy {
         let author = |layout: &mut Layout| self.author.edit(layout, stamp, request, sight);
         let mut authored =
             self.layout.authoring_at_level_7(self.level < loft_wire::Level::ONE_VALUE, author)?;
+        // A gesture's later steps mostly replace its own.
+        let gesture = authored.edit.gesture().map(|it| it.number);
+        let goes_on = std::mem::replace(&mut self.last_gesture, gesture) == gesture && gesture.is_some();
+        if self.level >= loft_wire::Level::RULINGS_HAD
+            && (!goes_on || authored.edit.named_of_others().next().is_some())
+        {
+            authored.state_rulings(self.vector.rulings);
+        }
         self.layout.keep_in_reserve(authored.state_in_full());
         let edit = Bytes::from(authored.edit.encode());
         let ticket = self.outbox.push(&authored.edit, edit.clone());

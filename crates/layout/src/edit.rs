@@ -162,6 +162,8 @@ pub enum Op {
     /// Says that from its edit's time on, a name shows only the later of a number and a text. The first edit to write a further
     /// attribute at level 8 has it.
     OneValue,
+    /// Says that its author had so many rulings, and so all the edits that those have cut. It needs level 8.
+    HadRulings(u64),
 }
 
 /// The most colleagues that an [`Op::Undoes`] lists.
@@ -179,13 +181,15 @@ macro_rules! note_op {
             | $crate::Op::Returns { .. }
             | $crate::Op::Undoes { .. }
             | $crate::Op::Close { .. }
+            | $crate::Op::HadRulings(_)
     };
 }
 
 /// Whether just one of some ops changes a layout.
 pub fn does_one_thing(ops: &[Op]) -> bool {
-    let is_note =
-        |op: &&Op| matches!(op, Op::Start { .. } | Op::Gesture(_) | Op::Names(_) | Op::Heard { .. });
+    let is_note = |op: &&Op| {
+        matches!(op, Op::Start { .. } | Op::Gesture(_) | Op::Names(_) | Op::Heard { .. } | Op::HadRulings(_))
+    };
     ops.iter().filter(|op| !is_note(op)).count() == 1
 }
 
@@ -220,7 +224,7 @@ impl Op {
                 runs.len() <= crate::names::MAX_RUNS && runs.iter().all(|run| past(&run.first))
             }
             Self::Close { .. } | Self::Incidental | Self::Intent(_) | Self::Provisos(_) => true,
-            Self::OneValue => true,
+            Self::OneValue | Self::HadRulings(_) => true,
             Self::Returns { chosen, .. } => chosen.time() < time,
             Self::Undoes { heard, .. } => heard.len() <= MAX_HEARD,
             Self::Given { shape, by, .. } => past(shape) && past(by),

@@ -26,6 +26,7 @@ impl Edit {
                 op,
                 Op::Start { .. }
                     | Op::Names(_)
+                    | Op::HadRulings(_)
                     | Op::Gesture(_)
                     | Op::Incidental
                     | Op::Intent(_)

@@ -55,6 +55,12 @@ impl Edit {
         self.ops.iter().rev().any(|op| matches!(op, Op::Names(_)))
     }
 
+    /// How many rulings its author had, if it says.
+    pub fn rulings_had(&self) -> Option<u64> {
+        let mut last = self.ops.iter().rev().take_while(|op| !matches!(op, Op::Names(_)));
+        last.find_map(|op| if let Op::HadRulings(count) = op { Some(*count) } else { None })
+    }
+
     /// Each op that deletes a shape, with that shape.
     pub fn deletions(&self) -> impl Iterator<Item = (Priority, Id)> {
         self.parts().filter_map(|(priority, op)| match op {

@@ -378,6 +378,7 @@ impl Edit {
                 | Op::Saw { .. }
                 | Op::Start { .. }
                 | Op::Gesture(_)
+                | Op::HadRulings(_)
                 | Op::Intent(_)
                 | Op::Returns { .. }
                 | Op::Undoes { .. }

@@ -199,6 +199,11 @@ impl Trailing {
         self.watch.recorder().into_iter().for_each(Recorder::settle_as_at_level_7);
     }
 
+    /// States the number of the ruling that has the cut which is about to begin.
+    pub fn set_ruling(&mut self, number: u64) {
+        self.watch.recorder().into_iter().for_each(|it| it.set_ruling(number));
+    }
+
     /// Takes out what the [steps](Self::step) of the cut in hand have replaced, if that takes at least so much memory.
     pub fn take_replaced(&mut self, least_bytes: usize) -> Option<Vec<lost::Replaced>> {
         self.watch.recorder()?.take_replaced(least_bytes)
@@ -523,7 +528,8 @@ impl Trailing {
         let layout = self.layout.checkpoint();
         let aftermath = if let Watch::On(it) = &self.watch { Some(&it.aftermath) } else { None };
         let aftermath = aftermath.filter(|it| !it.is_empty()).map(|it| (it, &self.level_7));
-        let facts = if let Watch::On(it) = &self.watch { Some((&it.lines, &it.namings)) } else { None };
+        let facts =
+            if let Watch::On(it) = &self.watch { Some((&it.lines, &it.namings, it.rulings())) } else { None };
         let facts = aftermath.and(facts).filter(|it| it.1.has_begun());
         let format = 3 + u8::from(aftermath.is_some()) + u8::from(facts.is_some());
         let mut bytes =
@@ -570,10 +576,11 @@ impl Trailing {
         forked.vacated = vacated;
         let ((aftermath, level_7), rest): ((Aftermath, _), _) =
             if version < 4 { (Default::default(), rest) } else { postcard::take_from_bytes(rest)? };
-        let ((lines, namings), rest): ((Lines, Namings), _) =
+        let ((lines, namings, rulings), rest): ((Lines, Namings, Vec<u64>), _) =
             if version < 5 { (Default::default(), rest) } else { postcard::take_from_bytes(rest)? };
         if let Some(recorder) = watch.recorder() {
             (recorder.aftermath, recorder.lines, recorder.namings) = (aftermath, lines, namings);
+            recorder.take_rulings(rulings);
         }
         let in_range = annals.lifts < Priority::MAX_PART && forked.is_in_range();
         require(in_range, "a count in the trailing copy is out of range")?;

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use loft_authoring::{Author, Authoring, Restoring};
-use loft_layout::{Edit, Layout, Op, Request, Ruling, Sight, Value, Writer, WrittenBy, format_mm};
+use loft_layout::{
+    Edit, Gesture, Layout, Op, Request, Role, Ruling, Sight, Value, Writer, WrittenBy, format_mm,
+};
 use loft_settlement::lost::{Change, Closing, Entry, Grave, Key, Provisional, Row, Work};
 use loft_settlement::{Retention, Trailing};
 
@@ -79,9 +81,11 @@ impl Office {
 
     fn ask(&mut self, who: usize, request: &Request) -> Edit {
         self.now_us += 1_000;
-        let Person { layout, provisional, sight, .. } = &mut self.people[who];
-        let edit =
-            Author::default().edit(layout, (writer(who), self.now_us), request, sight.as_ref()).unwrap().edit;
+        let Person { layout, provisional, sight, rulings, .. } = &mut self.people[who];
+        let mut authored =
+            Author::default().edit(layout, (writer(who), self.now_us), request, sight.as_ref()).unwrap();
+        authored.state_rulings(*rulings as u64);
+        let edit = authored.edit;
         provisional.note_own(layout, &edit);
         self.edits.push((edit.clone(), false));
         edit
@@ -109,6 +113,7 @@ impl Office {
         let retention =
             if self.forgets { Retention { total_bytes: 0, volume_bytes: 0 } } else { Retention::ALL };
         self.now_us += 1_000;
+        self.trailing.set_ruling(self.rulings.len() as u64 + 1);
         let cut = self.trailing.cut(self.now_us, Some(retention), &mut self.library).unwrap();
         ruling.corrections = cut.corrections;
         self.arbiter.apply_ruling(&ruling);
@@ -313,28 +318,65 @@ fn a_sum_that_gives_way_to_both_its_authors_part_and_a_colleagues_is_lost_to_the
     assert_eq!(apart(&["c: C.w = A.w + B.w"], &edits), ["Ana's C.w 100 to Ben"]);
 }
 
-/// Cy's edit is the same whether or not he had Ana's write, which was never a source on his copy.
+/// What is told if Ana and Ben both set `A.x` to 1, and somebody then makes an edit, with Ana's write or without.
+fn after_equal_writes(who: usize, words: &str, has_hers: bool) -> Vec<String> {
+    let mut office = Office::with(&[LINK]);
+    [ANA, BEN].into_iter().for_each(|who| drop(office.edit(who, "A.x 1")));
+    office.people[ANA].is_away = !has_hers;
+    assert_eq!(office.told(), NONE);
+    office.people[ANA].is_away = false;
+    office.people[who].is_away = true;
+    assert_eq!(office.told(), NONE);
+    office.edit(who, words);
+    office.people[who].is_away = false;
+    office.recorded()
+}
+
 #[test]
-fn the_earlier_of_two_equal_writes_is_unnamed_and_so_is_lost_once_its_value_goes() {
-    let [with, without] = [false, true].map(|is_away| {
-        let mut office = Office::with(&[]);
-        [ANA, BEN].into_iter().for_each(|who| drop(office.edit(who, "A.x 1")));
-        office.people[ANA].is_away = is_away;
-        assert_eq!(office.told(), NONE);
-        let change = office.edit(CY, "A.x 2");
-        office.people[ANA].is_away = false;
-        assert_eq!(office.told(), ["Ana's A.x 1 to Cy"]);
-        change
-    });
-    assert_eq!(with, without);
+fn the_earlier_of_two_equal_writes_is_lost_only_to_somebody_who_did_not_have_it() {
+    for (who, words) in [BEN, CY]
+        .into_iter()
+        .flat_map(|who| ["A.x 2", "B.x 9", "A.x 2; delete A", "d: A.x := 5"].map(|it| (who, it)))
+    {
+        assert_eq!(after_equal_writes(who, words, true), NONE, "a false notice");
+        assert_eq!(after_equal_writes(who, words, false), [format!("Ana's A.x 1 to {}", NAMES[who])]);
+    }
+}
+
+#[test]
+fn it_is_lost_to_an_undo_of_the_later_one() {
+    let mut office = Office::with(&[]);
+    [ANA, BEN].into_iter().for_each(|who| drop(office.edit(who, "A.x 1")));
+    office.settle();
+    office.ask(BEN, &request("A.x 0").in_gesture(Gesture { number: 1, role: Role::Undo }));
+    assert_eq!(office.recorded(), ["Ana's A.x 1 to Ben"]);
+}
+
+#[test]
+fn it_is_lost_beside_the_later_one_to_an_edit_that_had_neither() {
+    let told = apart(&[], &[(ANA, "A.x 1"), (BEN, "A.x 1"), (CY, "A.x 2")]);
+    assert_eq!(told, ["Ana's A.x 1 to Cy", "Ben's A.x 1 to Cy"]);
 }
 
 /// A known issue.
 #[test]
 #[should_panic(expected = "a false notice")]
-fn it_is_not_lost_to_somebody_who_had_both() {
+fn it_is_not_lost_to_somebody_who_had_both_before_they_were_settled() {
     let mut office = Office::with(&[]);
-    [ANA, BEN].into_iter().for_each(|who| drop(office.edit(who, "A.x 1")));
+    for edit in [ANA, BEN].map(|who| office.edit(who, "A.x 1")) {
+        office.people[CY].layout.apply(&edit);
+    }
+    office.people[CY].layout.solve();
+    office.edit(CY, "A.x 2");
+    assert_eq!(office.recorded(), NONE, "a false notice");
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "a false notice")]
+fn nor_is_one_that_brought_a_group_to_the_same_place_by_its_other_end() {
+    let mut office = Office::with(&[LINK]);
+    [(ANA, "A.x 1"), (BEN, "B.x 51")].into_iter().for_each(|(who, words)| drop(office.edit(who, words)));
     office.settle();
     office.edit(CY, "A.x 2");
     assert_eq!(office.recorded(), NONE, "a false notice");

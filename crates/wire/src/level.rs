@@ -31,6 +31,8 @@ impl Level {
     pub const STRAGGLERS: Self = Self(8);
     /// The first at which a request for items leaves out the streams that are sealed.
     pub const SHORT_REQUESTS: Self = Self(8);
+    /// The first at which an edit says how many rulings its author had.
+    pub const RULINGS_HAD: Self = Self(8);
     /// The first at which a cut settles an undo as it does any other edit.
     /// Such a cut also knows which writers are one person, and applies only the shapes of a twin's edit that has to move.
     pub const PLAIN_UNDOS: Self = Self(8);

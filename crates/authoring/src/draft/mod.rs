@@ -65,6 +65,21 @@ impl From<Edit> for Authored {
 }
 
 impl Authored {
+    /// Has the edit say how many rulings its author had, if it may displace a write. It then also gives up the settled writes
+    /// that lay beneath that one with the same value, which no copy can name. Call it before [`state_in_full`](Self::state_in_full).
+    pub fn state_rulings(&mut self, count: u64) {
+        let (edit, here) = (&self.edit, self.edit.priority());
+        let overwrites =
+            |op: &Op| matches!(op, Op::Write { shape, .. } if shape.resolve(here).with_part(0) != here);
+        // Whoever takes back their own write does not mean a colleague's to go with it.
+        let takes_back = edit.gesture().is_some_and(|it| it.role != loft_layout::Role::Do)
+            || edit.ops.iter().any(|op| matches!(op, Op::Intent(Intent::TakeBack(_))));
+        let displaces = edit.ops.iter().any(overwrites) || edit.named().next().is_some();
+        if displaces && !takes_back && edit.ops.len() < MAX_NEW_OPS - 1 {
+            self.edit.ops.push(Op::HadRulings(count));
+        }
+    }
+
     /// Has the edit say what needs level 7: a shift's full checksum, and which removals fall with which definitions. If the
     /// author's copy has applied it, that must [keep](Layout::keep_in_reserve) the result.
     pub fn state_in_full(&mut self) -> Reserve {

@@ -58,13 +58,36 @@ impl<'a> Names<'a> {
             && self.of(write).all(|edit| self.spares(edit, write) || once_spared(edit))
     }
 
-    /// Whether one of some edits that have since had to move names some work, and was accepted where it first stood.
-    pub fn was_given_up_by(&self, moved: &[Edit], work: Id) -> bool {
-        let was_judged = |edit: &Edit| {
-            edit.judged().iter().any(|&id| self.rulings.iter().any(|it| it.verdicts.judges(id)))
+    /// Whether one of some edits that have had to move names some work, and was accepted in one of its places. That name may
+    /// count or not, since no order is promised among such edits.
+    pub fn is_in_doubt(&self, moved: &[Edit], work: Id) -> bool {
+        let is_judged = |id| self.rulings.iter().any(|it| it.verdicts.judges(id));
+        moved.iter().filter(|edit| edit.named().any(|run| run.contains(&work))).any(|edit| {
+            edit.judged().into_iter().any(is_judged) && !self.is_void(edit)
+                || self.of(work).any(|it| it.priority() == edit.priority() && !self.is_void(it))
+        })
+    }
+
+    /// Whether an edit whose author had a write's ruling names or replaces a later write of that attribute and value. It
+    /// gives up both, unless an edit that had less has given up the later one first.
+    pub fn is_displaced_echo(&self, moved: &[Edit], write: Priority, ruling: u64) -> bool {
+        let writes = || {
+            self.edits.iter().chain(moved).flat_map(Edit::parts).filter_map(|(at, op)| match op {
+                Op::Write { shape, field, value } => {
+                    Some((at, (shape.resolve(at.with_part(0)), field), value))
+                }
+                _ => None,
+            })
         };
-        moved.iter().any(|edit| {
-            edit.named().any(|run| run.contains(&work)) && was_judged(edit) && !self.is_void(edit)
+        let Some((_, place, value)) = writes().find(|it| it.0 == write) else { return false };
+        let later = Vec::from_iter(writes().filter(|it| it.1 == place && it.0 > write));
+        self.edits.iter().chain(moved).filter(|it| it.rulings_had() >= Some(ruling)).any(|edit| {
+            let overwrites = later.iter().any(|it| edit.span().contains(&it.0));
+            let mut equal = later.iter().filter(|it| it.2.clone().shown() == value.clone().shown());
+            equal.any(|&(at, ..)| {
+                overwrites && at.writer() == edit.writer && at < edit.priority()
+                    || edit.named().any(|run| run.contains(&at))
+            })
         })
     }
 
@@ -83,7 +106,8 @@ impl<'a> Names<'a> {
 }
 
 fn idle_names(edits: &[Edit], rulings: &[Ruling]) -> Idle {
-    let mut idle = Idle::new();
+    let (mut idle, mut edits) = (Idle::new(), edits.to_vec());
+    edits.sort_by_key(|it| it.span().start);
     let look = |model: &Model, edit: &Edit| {
         let mut named = model.writes.clone();
         model.pin(&mut named);
@@ -96,6 +120,6 @@ fn idle_names(edits: &[Edit], rulings: &[Ruling]) -> Idle {
             idle.extend(named.values().map(|(rank, _)| (rank.wish, edit.span().start)));
         }
     };
-    play(&Layout::new(), edits, rulings, &Twins::default(), |edit| word_on(edit, rulings), look);
+    play(&Layout::new(), &edits, rulings, &Twins::default(), |edit| word_on(edit, rulings), look);
     idle
 }

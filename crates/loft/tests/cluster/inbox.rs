@@ -54,6 +54,26 @@ fn only<const N: usize>(entries: &[Value], fields: [&str; N]) -> Value {
 }
 
 #[test]
+fn neither_of_two_equal_writes_is_lost_to_a_script_or_a_client_that_had_both() {
+    let cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    let [ann, bob] = ["ann", "bob"].map(|name| User::add(&cluster, name, "editor", "a-1"));
+    ann.api.edit(boxes(["V1".into()]));
+    let all = |value| json!({"op": "set", "values": {"V1.x": value, "V1.y": value, "V1.w": value}});
+    let hers = ann.api.post("drafts?sync=true&timeout_ms=60000", &all(10));
+    bob.api.edit(all(10));
+    let unaware = bob.api.post("drafts?sync=true&timeout_ms=60000", &set("V1.w", 20));
+    ann.api.post("edits?timeout_ms=60000", &hers);
+    assert_eq!(ann.entries().len(), 0);
+    bob.api.post("edits?timeout_ms=60000", &unaware);
+    bob.api.post("edits", &bob.api.post("drafts?sync=true&timeout_ms=60000", &set("V1.x", 20)));
+    let mut client = cluster.copy("a");
+    client.sync();
+    client.save(set("V1.y", 20));
+    client.sync();
+    assert_eq!(only(&ann.entries(), ["lost"]), json!([[{"V1.w": 10}]]));
+}
+
+#[test]
 fn two_people_read_one_entry_at_any_site_and_nobody_else_can_read_or_close_it() {
     let cluster = Cluster::start(&["--sites", "2", "--servers", "1"]);
     let [ann, bob] = ["ann", "bob"].map(|name| User::add(&cluster, name, "editor", "a-1"));

@@ -419,6 +419,7 @@ impl Settler {
                 if !cut.is_whole() {
                     self.trailing.record_as_at_level_6();
                 }
+                self.trailing.set_ruling(decision.number);
                 if cut.level < loft_wire::Level::PLAIN_UNDOS {
                     self.trailing.settle_as_at_level_7();
                 }

@@ -7,6 +7,9 @@
 //! A colleague's name does not count if settlement has found the write still a source just after that edit, or if the edit
 //! has only rejected definitions.
 //!
+//! Of two equal writes only the later is a source. An edit that displaces it gives up the earlier too, if it says that its author
+//! [had the ruling](loft_layout::Op::HadRulings) which cut that.
+//!
 //! A write to a deleted shape is replaced by its user's later one to any shape of that line.
 //!
 //! A shape's first values are not watched, but for the lost ones that are restored with it.

@@ -66,6 +66,10 @@ pub(crate) struct Open {
     size_bytes: usize,
     /// Whether any may have [later writes](Write::later).
     has_later: bool,
+    /// The shapes where two may give an attribute the same value.
+    echoed: FxHashSet<Id>,
+    /// The ruling that has the cut in hand. It is 0 before level 8.
+    pub ruling: u64,
 }
 
 /// Where to find one edit's.
@@ -74,9 +78,15 @@ struct Listing {
     /// Each one's part and shape, in order, among some that are no longer open.
     parts: SmallVec<[(u32, Id); 1]>,
     open: usize,
+    /// The ruling that has cut it.
+    ruling: u64,
 }
 
 impl Listing {
+    fn of(edits: &mut BTreeMap<Priority, Self>, write: Priority, ruling: u64) -> &mut Self {
+        edits.entry(write.with_part(0)).or_insert_with(|| Self { ruling, ..Self::default() })
+    }
+
     /// Lists a write if it comes after all the others, and returns whether it did.
     fn append(&mut self, write: Priority, shape: Id) -> bool {
         let is_last = self.parts.last().is_none_or(|last| last.0 < write.part());
@@ -163,11 +173,12 @@ impl Open {
             }
         }
         if let Some(write) = write {
-            let listing = self.edits.entry(new.with_part(0)).or_default();
+            let listing = Listing::of(&mut self.edits, new, self.ruling);
             // A step of a drag takes the last one's room.
             if let (Some(shelf), &[old]) = (there, &earlier[..])
                 && listing.append(new, shape)
             {
+                self.echoed.extend(shelf.alike(&write).any(|it| it != old).then_some(shape));
                 self.size_bytes += write.size_bytes();
                 self.size_bytes -= shelf.swap(old, new, write).map_or(0, |it| it.size_bytes());
                 return self.unlist(old);
@@ -178,10 +189,10 @@ impl Open {
     }
 
     pub fn insert(&mut self, priority: Priority, write: Write) {
-        let (edit, shape) = (priority.with_part(0), write.place.0);
-        if !self.edits.entry(edit).or_default().append(priority, shape) {
+        let shape = write.place.0;
+        if !Listing::of(&mut self.edits, priority, self.ruling).append(priority, shape) {
             self.remove(priority);
-            let Listing { parts, open } = self.edits.entry(edit).or_default();
+            let Listing { parts, open, .. } = Listing::of(&mut self.edits, priority, self.ruling);
             match parts.binary_search_by_key(&priority.part(), |it| it.0) {
                 Ok(index) => parts[index].1 = shape,
                 Err(index) => parts.insert(index, (priority.part(), shape)),
@@ -191,7 +202,9 @@ impl Open {
         self.len += 1;
         self.has_later |= !write.later.is_empty();
         self.size_bytes += write.size_bytes();
-        self.shapes.entry(shape).or_default().insert(priority, write);
+        let shelf = self.shapes.entry(shape).or_default();
+        self.echoed.extend(shelf.alike(&write).next().map(|_| shape));
+        shelf.insert(priority, write);
     }
 
     pub fn remove(&mut self, priority: Priority) -> Option<Write> {
@@ -203,6 +216,7 @@ impl Open {
         let write = there.remove(priority)?;
         if there.is_empty() {
             self.shapes.remove(&shape);
+            self.echoed.remove(&shape);
         }
         self.len -= 1;
         self.size_bytes -= write.size_bytes();
@@ -229,6 +243,36 @@ impl Open {
             };
             listing.parts = listing.parts.iter().copied().filter(is_open).collect();
         }
+    }
+
+    /// Drops the *echoes* that an edit displaces: the earlier writes with the attribute and value of one that it names, or that is its
+    /// own writer's and it replaces. Only those count whose cuts its author `had`.
+    pub fn take_echoes(&mut self, edit: &Edit, had: u64, counts: impl Fn(&RangeInclusive<Priority>) -> bool) {
+        if self.echoed.is_empty() {
+            return;
+        }
+        let (writer, here) = (edit.writer.get(), edit.priority());
+        let named = edit.named().filter(counts).flat_map(|run| self.listed(run));
+        let named =
+            named.filter(|it| self.echoed.contains(&it.1)).filter_map(|(at, _)| Some((at, self.get(at)?)));
+        let own =
+            writes_in(edit).filter(|it| self.echoed.contains(&it.1)).flat_map(|(_, shape, field, _)| {
+                self.by(shape, writer..=writer).filter(move |(at, it)| *at < here && it.place.1 == *field)
+            });
+        let beneath = named
+            .chain(own)
+            .flat_map(|(at, write)| self.shapes[&write.place.0].alike(write).filter(move |&it| it < at));
+        let echoes = Vec::from_iter(beneath.filter(|it| self.edits[&it.with_part(0)].ruling <= had));
+        echoes.into_iter().for_each(|echo| drop(self.remove(echo)));
+    }
+
+    /// The ruling that has cut each edit, in their order.
+    pub fn rulings(&self) -> impl Iterator<Item = u64> {
+        self.edits.values().map(|it| it.ruling)
+    }
+
+    pub fn take_rulings(&mut self, rulings: Vec<u64>) {
+        self.edits.values_mut().zip(rulings).for_each(|(listing, ruling)| listing.ruling = ruling);
     }
 
     /// Drops the writes in a run, and returns where they were.

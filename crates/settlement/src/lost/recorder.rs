@@ -87,6 +87,8 @@ struct Cut {
     /// The size of the rows for what gestures have replaced.
     replaced_bytes: usize,
     rules: Rules,
+    /// The number of its ruling, unless it is only a forecast.
+    ruling: Option<u64>,
     /// The same as `wrote` for the shapes that have others in their lines, by origin.
     wrote_on_lines: BTreeMap<(Place, Writer), Priority>,
     /// The starts of its edits that will move, since a twin's claims the same identities.
@@ -211,7 +213,21 @@ impl Recorder {
     pub fn go_on_from(&mut self, settled_us: u64) {
         if self.cut.rules == Rules::Level8 {
             self.namings.go_on_from(settled_us);
+            self.open.ruling = self.cut.ruling.unwrap_or(u64::MAX);
         }
+    }
+
+    pub fn set_ruling(&mut self, number: u64) {
+        self.cut.ruling = Some(number);
+    }
+
+    /// The ruling that has cut each edit with open writes. A checkpoint has those apart.
+    pub fn rulings(&self) -> Vec<u64> {
+        self.open.rulings().collect()
+    }
+
+    pub fn take_rulings(&mut self, rulings: Vec<u64>) {
+        self.open.take_rulings(rulings);
     }
 
     /// Those of the cut in hand.
@@ -257,6 +273,11 @@ impl Recorder {
         rejected: &BTreeSet<Id>,
     ) -> Reading<'a> {
         let (here, sure) = (edit.priority(), timing != Timing::Belated);
+        if let Some(had) = edit.rulings_had().filter(|_| self.cut.rules == Rules::Level8) {
+            let is_void =
+                LazyCell::new(|| is_void(edit, rejected) || self.cut.moving.contains(&edit.span().start));
+            self.open.take_echoes(edit, had, |run| always_counts(edit, run, rejected) || !*is_void);
+        }
         let named = self.take_names(layout, edit, rejected);
         let mut needs_replay = timing != Timing::OnTime && !covers_all(edit, &named);
         let restores = !self.cut.is_at_level_6() && loft_layout::restores_work(&edit.ops);

@@ -220,7 +220,12 @@ impl Gestures {
         let is_remark = |op: &Op| {
             matches!(
                 op,
-                Op::Start { .. } | Op::Heard { .. } | Op::Gesture(_) | Op::Names(_) | Op::Close { .. }
+                Op::Start { .. }
+                    | Op::Heard { .. }
+                    | Op::Gesture(_)
+                    | Op::Names(_)
+                    | Op::Close { .. }
+                    | Op::HadRulings(_)
             )
         };
         row.only_thaws = !row.thawed.is_empty()

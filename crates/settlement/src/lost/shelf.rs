@@ -82,6 +82,13 @@ impl Shelf {
         few.map(|it| (it.0, &it.1)).chain(crowded.map(|(key, write)| (key.1, write))).map(looked_at)
     }
 
+    /// Those with a write's attribute and value.
+    pub fn alike(&self, write: &Write) -> impl Iterator<Item = Priority> {
+        let few = self.few.iter().filter(|(_, it)| it.place.1 == write.place.1 && it.value == write.value);
+        let crowded = self.crowd.iter().filter_map(|it| it.by_value.get(&value_of(write))).flatten();
+        few.map(|it| it.0).chain(crowded.copied()).map(looked_at)
+    }
+
     /// Puts one in the place of another, which it returns.
     pub fn swap(&mut self, old: Priority, new: Priority, write: Write) -> Option<Write> {
         let Some(index) = self.among_few(old) else {

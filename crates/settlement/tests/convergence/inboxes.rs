@@ -24,6 +24,8 @@ struct Desk {
     layout: Layout,
     writer: Writer,
     unsent: Vec<Edit>,
+    /// How many it has had.
+    rulings: u64,
 }
 
 /// A server that settles all that it is sent at once.
@@ -100,7 +102,7 @@ fn return_of(origin: Id, now_us: u64) -> Request {
 impl Yard {
     /// A desk brings back a shape that is there, as when a fork has hidden it.
     fn double(&mut self, desk: usize) {
-        let Desk { layout, writer, unsent } = &mut self.desks[desk];
+        let Desk { layout, writer, unsent, .. } = &mut self.desks[desk];
         let Some(&origin) = self.origins.choose(&mut self.random) else { return };
         let mut without = layout.clone();
         while let Some(shape) = without.shape_of_origin(origin).map(|it| it.id()) {
@@ -123,15 +125,18 @@ impl Yard {
             (Some(shape), _, 0..8) => Request::Delete { shape },
             (_, Some(&origin), 8..18) => return_of(origin, self.now_us),
             (Some(shape), _, 18..45) => Request::Set {
-                values: vec![(attribute_name(&shape, "x"), Value::Number(random.random_range(0..99)))],
+                values: vec![(attribute_name(&shape, "x"), Value::Number(random.random_range(0..4)))],
             },
             _ => crate::freezes::request(layout, random),
         }
     }
 
     fn edit(&mut self, desk: usize, writer: Writer, request: &Request) {
-        let Desk { layout, unsent, .. } = &mut self.desks[desk];
-        unsent.extend(layout.author(writer, self.now_us, request).map(|it| it.edit));
+        let Desk { layout, unsent, rulings, .. } = &mut self.desks[desk];
+        if let Ok(mut authored) = layout.author(writer, self.now_us, request) {
+            authored.state_rulings(*rulings);
+            unsent.push(authored.edit);
+        }
     }
 
     /// Two desks each make an edit of one writer and time.
@@ -151,6 +156,8 @@ impl Yard {
         let edits = Vec::from_iter(desks.iter().flat_map(|&it| std::mem::take(&mut self.desks[it].unsent)));
         let mut ruling = self.servers[0].judge(&edits);
         self.servers[1].trailing = Trailing::load(&self.servers[1].trailing.checkpoint()).unwrap();
+        let rulings = self.rulings.len() as u64 + 1;
+        self.servers.iter_mut().for_each(|it| it.trailing.set_ruling(rulings));
         [ruling.belated, _] =
             self.servers.each_mut().map(|it| it.cut(&edits, &ruling, self.now_us, self.past_bytes));
         let [live, loaded] = &self.servers;
@@ -158,7 +165,8 @@ impl Yard {
         assert_eq!(live.trailing.layout().digest(), loaded.trailing.layout().digest());
         for &index in desks {
             let writer = Writer::from_random(USERS[index].writer(self.random.random()));
-            self.desks[index] = Desk { layout: live.trailing.layout().clone(), writer, unsent: Vec::new() };
+            self.desks[index] =
+                Desk { layout: live.trailing.layout().clone(), writer, unsent: Vec::new(), rulings };
         }
         self.origins
             .extend(live.trailing.layout().shapes().map(|it| it.origin()).take(3 - self.origins.len()));
@@ -181,9 +189,14 @@ impl Yard {
             losses(&Vec::from_iter(voided.iter().map(|it| &**it)), self.servers[0].trailing.layout(), person);
         let cuts = self.cuts.iter().map(|&count| self.settled[..count].iter().collect());
         let names = Names::new(&placed, &self.rulings, cuts.collect());
+        let ruling_of = |op: Id| {
+            let index = self.settled.iter().position(|it| it.priority() == op.with_part(0));
+            1 + self.cuts.partition_point(|&count| Some(count) <= index) as u64
+        };
         let is_given_up = |key: &Key, id| match told.contains_key(key) {
+            is_told if names.is_in_doubt(&twins, id) => !is_told,
             true => names.gives_up(id) && !names.was_spared(id),
-            false => names.gives_up(id) || names.was_given_up_by(&twins, id),
+            false => names.gives_up(id) || names.is_displaced_echo(&twins, id, ruling_of(id)),
         };
         due.keys.retain(|key| !matches!(*key, Key::Work(id) if is_given_up(key, id)));
         let rejections = self.rulings.iter().flat_map(|it| &it.verdicts.rejected);
@@ -221,8 +234,12 @@ impl Yard {
 
 fn play(seed: u64) -> [usize; 2] {
     loft_layout::Tuning::draw(seed);
-    let desks =
-        USERS.map(|_| Desk { layout: Layout::new(), writer: Writer::from_random(1), unsent: Vec::new() });
+    let desks = USERS.map(|_| Desk {
+        layout: Layout::new(),
+        writer: Writer::from_random(1),
+        unsent: Vec::new(),
+        rulings: 0,
+    });
     let (servers, origins, settled, cuts, rulings, forged) = Default::default();
     let random = ChaCha8Rng::seed_from_u64(seed);
     let mut yard = Yard {

@@ -15,7 +15,7 @@ use loft_wire::{Author, Level, Reading, Whose};
 use super::claims::Placed;
 use super::{Check, Checked, ensure};
 use crate::Tally;
-use crate::history::{Edits, History};
+use crate::history::{Edits, History, Ruled};
 
 /// A page holds an entry or two.
 const PAGE_BYTES: usize = 200;
@@ -185,13 +185,14 @@ pub fn follow_the_rule(
     let names = Names::new(&placed.edits, &rulings, cuts.collect());
     let is_given_up = |id: Id| {
         if [&losers, &winners].iter().any(|it| it.contains(&Key::Work(id))) {
-            return names.gives_up(id) && !names.was_spared(id);
+            return names.gives_up(id) && !names.was_spared(id) && !names.is_in_doubt(&placed.moved, id);
         }
         // Level 7 counted the names of an edit that had to move, whatever its verdicts.
         let names_it =
             |edit: &&Edit| placed.moved.contains(edit) && edit.named().any(|run| run.contains(&id));
         names.gives_up(id)
-            || names.was_given_up_by(&placed.moved, id)
+            || names.is_in_doubt(&placed.moved, id)
+            || names.is_displaced_echo(&placed.moved, id, ruling_of(history, id))
             || cut_at_level_7(history).any(|edit| names_it(&edit))
     };
     let Losses { keys: mut lost, rewritten } = losses(&edits, at_rest, person_of);
@@ -266,6 +267,15 @@ fn is_lost_in_reach(history: &History, edits: &[&Edit], at_rest: &Layout, entry:
     };
     let kept = Vec::from_iter(edits.iter().copied().filter(|edit| !is_dropped(edit)));
     losses(&kept, at_rest, person_of).keys.contains(&entry.key())
+}
+
+/// The number of the ruling that cut an op.
+fn ruling_of(history: &History, op: Id) -> u64 {
+    let has_cut = |ruled: &&Ruled| {
+        ruled.decision.cut.as_ref().is_some_and(|it| it.bound_us >= op.time())
+            && ruled.cut.ones().any(|it| history.edits[it].edit.priority() == op.with_part(0))
+    };
+    history.rulings.iter().find(has_cut).map_or(u64::MAX, |it| it.decision.number)
 }
 
 fn cut_at_level_7(history: &History) -> impl Iterator<Item = &Edit> {
