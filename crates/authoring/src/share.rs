@@ -27,7 +27,11 @@ pub fn weight_of(request: &Request) -> usize {
 
 /// The same for an edit.
 pub fn weight_of_edit(edit: &Edit) -> usize {
-    let weigh = |op: &Op| if matches!(op, Op::Write { .. } | Op::Names(_)) { 1 } else { THING_WEIGHT };
+    let weigh = |op: &Op| match op {
+        Op::HadRulings(_) => 0,
+        Op::Write { .. } | Op::Names(_) => 1,
+        _ => THING_WEIGHT,
+    };
     EDIT_WEIGHT + edit.ops.iter().map(weigh).sum::<usize>()
 }
 
