@@ -32,6 +32,8 @@ It leaves no trace of whether its script has synced since a `renamed`. Either gu
 
 The ids of the requests that 0.5.0 had under way with a folder are gone. Those edits are `saved` as `restored`.
 
-## A wrong guess
+## Wrong guesses
+
+A restart seemed to report every edit in the journal. The test lost its `saved` events in 2 of 20 runs on a busy machine: a copy learns of edits that are saved already from the welcome, before it is ready, and opening dropped all events until then. That is right for a new run, whose script never asked. They are now kept for the requests that were handed over, and a test holds the new program back until the site has saved.
 
 `LOFT_LEVEL` seemed enough to test this. But one build reads all of its own ops at any level, so it never fails on the feed. The tests hold edits back with a site that has no majority, and only the released program shows the other case.

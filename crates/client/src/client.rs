@@ -116,6 +116,7 @@ pub struct Client {
     /// The node of the last connection.
     in_use: usize,
     opened_apart: Option<SystemTime>,
+    saved_before_opening: Vec<Event>,
 }
 
 impl Client {
@@ -123,8 +124,11 @@ impl Client {
     /// If no node serves, or one lacks edits that the folder's runs have saved, that is the one in its folder.
     pub async fn open(cluster: &ClusterFile, site: &str, options: Options) -> Result<Client> {
         let mut client = Self::open_live(cluster, site, &options, true).await?;
-        // What the cluster lacks even after a sync, it has lost.
-        if client.copy.opened_ahead() && can_sites_sync(&client.connector, cluster, site).await {
+        // What the cluster lacks even after a sync, it has lost. One that goes on for another keeps that all the same, as the other would.
+        if options.handover.is_none()
+            && client.copy.opened_ahead()
+            && can_sites_sync(&client.connector, cluster, site).await
+        {
             client.close().await?;
             client = Self::open_live(cluster, site, &options, false).await?;
         }
@@ -184,6 +188,7 @@ impl Client {
             has_input: true,
             in_use: 0,
             opened_apart: None,
+            saved_before_opening: Vec::new(),
         };
         client.wait_until_ready(site, options.open_timeout).await?;
         if let Some((dir, memos)) = options.dir.as_ref().zip(client.memos.as_mut()) {
@@ -203,6 +208,11 @@ impl Client {
     /// What another client needs to go on in place of this one. Take every event first, and [`close`](Self::close) it next.
     pub fn handover(&self) -> Handover {
         Handover::of(&self.copy, &self.given, self.memos.is_some())
+    }
+
+    /// An [`Event::Saved`] for each restored edit that a server had already. No other event tells of those.
+    pub fn take_saved_before_opening(&mut self) -> Vec<Event> {
+        std::mem::take(&mut self.saved_before_opening)
     }
 
     /// For one that goes on for a client which left no [`Handover`]. Until the next sync, it refuses an id that something of its
@@ -495,6 +505,7 @@ impl Client {
         loop {
             match self.next().await? {
                 Event::Ready => return Ok(()),
+                saved @ Event::Saved { .. } => self.saved_before_opening.push(saved),
                 Event::OpensApart { stored_us } => {
                     tracing::warn!("no server is in reach, so the layout is opened from the client folder");
                     self.opened_apart = Some(SystemTime::UNIX_EPOCH + Duration::from_micros(stored_us));

@@ -50,6 +50,10 @@ impl Requests {
         Some(Asked { told: asked.told.replace(outcome), ..asked.clone() })
     }
 
+    pub fn has_inherited(&self, edit: (Writer, u64)) -> bool {
+        self.inherited.contains_key(&edit)
+    }
+
     /// The id for a notice about an op.
     pub fn id_of(&self, ticket: Option<u64>, op: Option<Priority>) -> Option<String> {
         let inherited = || {

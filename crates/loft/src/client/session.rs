@@ -151,6 +151,12 @@ impl Session {
         let ready = ready.optional("as_of", as_of);
         self.answers
             .print(ready.optional("set_aside", Some(self.client.set_aside()).filter(|&edits| edits > 0)))?;
+        for event in self.client.take_saved_before_opening() {
+            if matches!(event, Event::Saved { writer, seq, .. } if self.requests.has_inherited((writer, seq)))
+            {
+                self.report(event)?;
+            }
+        }
         if lacks_handover {
             self.client.doubt_renamed_ids();
             // The last edits of that one may be deposits, which show a moment after they are saved.

@@ -14,7 +14,7 @@ use crate::harness::{Api, Cluster, Copy, PATIENCE, Process, assert_converged, ev
 const NEW: u32 = Level::NEWEST.0;
 const OLD: u32 = NEW - 1;
 
-/// A program for each machine, which is this one at some level.
+/// A program for each machine, which is this one at some level. No client starts while there is a file `hold`.
 struct Programs(TempDir);
 
 impl Programs {
@@ -22,7 +22,8 @@ impl Programs {
         let programs = Self(tempfile::tempdir().unwrap());
         for level in [OLD, NEW, NEW + 1] {
             let (path, real) = (programs.on(&level.to_string()), env!("CARGO_BIN_EXE_loft"));
-            let script = format!("#!/bin/bash\nLOFT_LEVEL={level} exec -a \"$0\" '{real}' \"$@\"\n");
+            let hold = format!("while [ $1 = client -a -e {:?} ]; do sleep 0.1; done", programs.on("hold"));
+            let script = format!("#!/bin/bash\n{hold}\nLOFT_LEVEL={level} exec -a \"$0\" '{real}' \"$@\"\n");
             std::fs::write(programs.on("script"), script).unwrap();
             // Another test's child may still hold a file that this process wrote, and it could then not be run.
             assert!(Command::new("install").arg(programs.on("script")).arg(path).status().unwrap().success());
@@ -236,6 +237,15 @@ fn a_renamed_id_keeps_its_meaning_in_the_new_program() {
 
 #[test]
 fn the_new_program_saves_the_edits_that_are_under_way_and_answers_with_their_ids() {
+    hand_over_unsaved_edits(false);
+}
+
+#[test]
+fn it_also_answers_for_those_that_are_saved_while_it_starts() {
+    hand_over_unsaved_edits(true);
+}
+
+fn hand_over_unsaved_edits(starts_late: bool) {
     let (programs, dir) = (Programs::new(), tempfile::tempdir().unwrap());
     let mut cluster = programs.old_cluster(&["--sites", "1"]);
     let options: [&[&str]; 2] =
@@ -251,6 +261,9 @@ fn the_new_program_saves_the_edits_that_are_under_way_and_answers_with_their_ids
     assert!(Process::start(&mut order(&cluster, &["upgrade"])).wait());
     wait_for_level(&cluster, NEW);
 
+    if starts_late {
+        std::fs::write(programs.on("hold"), "").unwrap();
+    }
     // The survivor tells of the level, and cannot save.
     ["a-2", "a-3"].into_iter().for_each(|it| cluster.kill(it));
     for script in &mut scripts {
@@ -258,6 +271,10 @@ fn the_new_program_saves_the_edits_that_are_under_way_and_answers_with_their_ids
         await_successor(script);
     }
     ["a-2", "a-3"].into_iter().for_each(|it| cluster.restart(it));
+    if starts_late {
+        cluster.copy("a").sync();
+        std::fs::remove_file(programs.on("hold")).unwrap();
+    }
     for (n, (script, moves)) in scripts.iter_mut().zip(moves).enumerate() {
         moves.iter().for_each(|id| script.wait_until_saved(id));
         assert_eq!(script.sync().get(&format!("A{n}.x")), 20);
