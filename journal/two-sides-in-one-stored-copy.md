@@ -23,7 +23,7 @@ Otherwise an edit counts as unseen. That errs only once things of over 4,096 wri
 
 **What the work found.**
 
-- A second fault. A stretch of a stream that the snapshot did not list was dropped if it came before the snapshot's last ruling, since that stream might be sealed. So was the first batch of a quiet server on the minority's side. A batch with an edit that is later than the whole snapshot cannot be in it, and is now taken.
+- A second fault. A stretch of a stream that the snapshot did not list was dropped if it came before the snapshot's last ruling, since that stream might be sealed. So was the first batch of a quiet server on the minority's side. A stream is now taken from its first batch with an edit that is later than the whole snapshot, or that the snapshot's layout is known to lack. The first test alone missed a tab's offline edits.
 - At first a side's feed could follow the newest snapshot, as any stretch does. A colleague's edit that the cluster had lost then showed for ever. The feed that is stored with a snapshot now belongs to that alone.
 - After a week away, a new snapshot seems not to cover the old one, since streams have been sealed meanwhile. The node has just said that it has all of that, so the copy notes this with the snapshot.
 - A wrong guess: seed 26 brought a deleted shape back, and we suspected the join. The test's server had authored the deletion itself, which puts nothing on the list of removals. Real servers apply edits.

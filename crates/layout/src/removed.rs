@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::{Edit, Id, Layout, Op, Priority, Writer, WrittenBy};
+use crate::{Edit, Id, Layout, Op, Priority, Trace, Writer, WrittenBy};
 
 /// Of the newest, and of writers. Beyond this, the oldest are forgotten.
 const MOST_REMOVED: usize = 4_096;
@@ -85,6 +85,18 @@ impl Layout {
     pub fn has_had(&self, edit: &Edit) -> bool {
         let removed = self.removed.made_by(edit.priority());
         edit.parts().any(|(made, op)| op.makes_something() && removed == Some(&made))
+    }
+
+    /// Whether an edit is known not to have been applied, even if its writer has been retired.
+    pub fn lacks(&self, edit: &Edit) -> bool {
+        let Removed { newest, lasts } = &self.removed;
+        let would_be_listed = lasts.is_empty() || newest.keys().next() < Some(&edit.priority());
+        let makes_shape = || edit.ops.iter().any(|op| matches!(op, Op::Create { .. }));
+        match self.trace(edit) {
+            Trace::Lacking => true,
+            Trace::Gone => would_be_listed && makes_shape() && !self.has_had_maker_of(edit.priority()),
+            _ => false,
+        }
     }
 
     /// Whether the edit that made something is known to have been applied, by a removal of anything that it made.

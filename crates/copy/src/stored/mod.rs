@@ -22,6 +22,7 @@ mod entry;
 mod keeper;
 mod opening;
 mod replay;
+mod sealed;
 mod sides;
 
 use bytes::Bytes;

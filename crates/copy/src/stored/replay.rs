@@ -1,6 +1,5 @@
 //! Reading a stored copy, and making a layout of it.
 
-use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -9,6 +8,7 @@ use loft_layout::{Edit, Layout, Writer};
 use loft_wire::{FeedItem, Last, Level, MAX_HELLO_WRITERS, Position, Vector, Writers};
 
 use super::entry::{Base, Entry, Owner, Receipt, Stretch, receipt};
+use super::sealed::Unsealed;
 use crate::connection::Failure;
 use crate::copy::joined;
 use crate::receive::{Reload, edits_in, merge};
@@ -89,8 +89,9 @@ impl StoredCopy {
         stretches.rotate_left(place);
         stretches.insert(0, first);
         let mut feed = Stretch { holds: base.vector.clone(), ..Stretch::default() };
-        let latest_us = LazyCell::new(|| Layout::latest_time_in(&base.snapshot).unwrap_or(u64::MAX));
-        stretches.retain(|(next, _)| !next.may_be_sealed_in(&base, || *latest_us));
+        let stored_us = stretches[0].0.written.server_us;
+        let unsealed = Unsealed::among(stretches.iter().map(|it| &it.0), &base, stored_us);
+        stretches.retain(|(next, _)| unsealed.clears(next, &base));
         let (mut ahead, mut taken) = (Vec::new(), BTreeSet::new());
         take_in_turn(stretches, |(next, after)| {
             let follows = feed.go_on_with(next);
@@ -220,24 +221,6 @@ impl StoredCopy {
 }
 
 impl Stretch {
-    /// Whether it has a batch from before the snapshot's last ruling, of a stream that is not listed. A snapshot's vector
-    /// leaves sealed streams out, and an edit that is applied again can bring back what has been deleted since.
-    /// One with an edit that is later than the snapshot's latest is not in it.
-    fn may_be_sealed_in(&self, base: &Base, latest_us: impl Fn() -> u64) -> bool {
-        let rulings = base.vector.rulings;
-        let is_earlier =
-            |item: &&FeedItem| !matches!(item, FeedItem::Ruling { number, .. } if *number >= rulings);
-        let fed = self.items.iter().take_while(is_earlier).filter_map(|item| match item {
-            FeedItem::Batch { stream, edits, .. } => Some((*stream, &edits[..])),
-            _ => None,
-        });
-        let acknowledged = self.acknowledged.iter().filter(|_| self.holds.rulings < rulings);
-        let mut batches = fed.chain(acknowledged.map(|(at, edit)| (at.stream, std::slice::from_ref(edit))));
-        let is_later = |edit: &Bytes| Edit::heading(edit).is_ok_and(|(.., time_us)| time_us > latest_us());
-        self.from.rulings < rulings
-            && batches.any(|(stream, edits)| base.vector.get(stream) == 0 && !edits.iter().any(is_later))
-    }
-
     /// Takes in another's feed, if that follows from it, and says whether it does.
     fn go_on_with(&mut self, next: &mut Stretch) -> bool {
         if !self.holds.covers(&next.from) {

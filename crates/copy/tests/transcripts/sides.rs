@@ -162,6 +162,41 @@ fn so_it_does_if_its_server_had_saved_nothing_and_is_behind_in_rulings() {
     assert_eq!(browser.offline().mm("C.x"), 1);
 }
 
+/// The first tab's edit is saved only after the second's snapshot, which has a later edit and another ruling.
+fn saved_late(edit: &str) -> Script {
+    let mut browser = Browser::new();
+    browser.with(0, |tab| tab.edit(edit));
+    browser.colleague(1, &create("H"), false);
+    browser.tabs[1].rule(Ruling::default());
+    browser.open(1);
+    browser.feed(0, Script::save, true);
+    browser.offline()
+}
+
+#[test]
+fn and_if_that_edit_is_older_than_the_others_snapshot() {
+    assert_eq!(saved_late(&set("C.x", 1)).mm("C.x"), 1);
+    assert!(saved_late(&create("G")).copy.layout().shape("G").is_some());
+    assert!(saved_late(&delete("C")).copy.layout().shape("C").is_none());
+}
+
+#[test]
+fn a_sealed_batch_that_reaches_a_tab_late_brings_nothing_back() {
+    let mut browser = Browser::new();
+    let (writer, stream) = (Writer::from_random(8), browser.tabs[0].stream);
+    let made = browser.tabs[0].saved_by(writer, &create("G"));
+    let ToCopy::Feed(items) = &made else { unreachable!() };
+    let [FeedItem::Batch { edits, .. }] = &items[..] else { unreachable!() };
+    browser.tabs[1].saved.apply(&Edit::decode(&edits[0]).unwrap());
+    browser.healed.apply(&Edit::decode(&edits[0]).unwrap());
+    browser.colleague(1, &delete("G"), false);
+    browser.tabs[1].rule(Ruling { retired: vec![(writer, 1)], ..Ruling::default() });
+    browser.open(1);
+    assert_eq!(browser.tabs[1].vector.get(stream), 0);
+    browser.with(0, |tab| tab.receive([made]));
+    assert!(browser.offline().copy.layout().shape("G").is_none());
+}
+
 #[test]
 fn what_either_side_has_deleted_of_a_retired_writers_stays_deleted() {
     let mut browser = Browser::new();
