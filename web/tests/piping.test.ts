@@ -94,7 +94,7 @@ scenario(
     await ann.has({ "M.x2": 760, [`${valve}.cx`]: 610 });
     await counts(ann, 0);
     await bob.enter("attr-x2", "600");
-    await ann.says("shape-problems", /no longer fits on M/);
+    await ann.says("shape-problems", /is longer than M/);
     await counts(ann, 1);
   },
 );

@@ -2,14 +2,13 @@
 //!
 //! The facing says which size is the length. So an edit that writes it or a size writes all three, and whichever of two concurrent
 //! edits wins, the fitting has the length that somebody gave it, or lies across its pipe. One that has no facing is given
-//! the one that it shows, by the first edit that could change the guess.
+//! the one that it shows, just before the first edit that could change the guess.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use loft_layout::raw::MAX_ATTRIBUTES;
-use loft_layout::{Layout, Request, ShapeView, Value, attributes_in, split_attribute};
+use loft_layout::{Layout, Request, ShapeView, Value, attribute_name, attributes_in, split_attribute};
 use loft_piping::{FACING, FACINGS, ShapePiping};
-use rustc_hash::FxHashSet;
 
 use crate::figure::{Figure, Symbol, term};
 use crate::geometry::{AXES, Axis, Point};
@@ -73,50 +72,71 @@ pub fn turning_to_its_pipes(fitting: ShapeView) -> Option<Writes> {
     (fitting.facing()? % 2 != along as usize).then_some(values)
 }
 
-/// The same request, which also writes the facings and sizes that are due. `None` if none is.
-pub fn stating_facings(layout: &Layout, request: &Request) -> Option<Request> {
-    let (mut due, mut written, mut deleted) = (BTreeMap::new(), FxHashSet::default(), FxHashSet::default());
-    let is_pipe = |shape: &ShapeView| Symbol::of(shape.kind()) == Symbol::Pipe;
+/// The writes that say again which way a fitting faces, and how large it is.
+fn restating(fitting: ShapeView) -> Option<Writes> {
+    let size = |field: &&str| Some((term(fitting, field), fitting.value(field)?)).filter(|it| it.1 != Value::Error);
+    let sizes = TOGETHER[1..].iter().filter(|it| is_own(fitting, it)).filter_map(size);
+    Some(Vec::from_iter([writing(fitting, fitting.facing()?)?].into_iter().chain(sizes)))
+}
+
+/// The shapes whose facings or sizes a request writes, by the names of those attributes.
+fn resized<'a>(layout: &'a Layout, request: &Request) -> BTreeMap<String, ShapeView<'a>> {
+    let values = items(request).iter().flat_map(|it| if let Request::Set { values } = it { &values[..] } else { &[] });
+    let named = values.filter(|it| TOGETHER.iter().any(|field| it.0.ends_with(field)));
+    let resized = |(name, _): &(String, Value)| {
+        let (shape, field) = split_attribute(name).ok().filter(|it| TOGETHER.contains(&&*it.1))?;
+        layout.shape(&shape).map(|shape| (term(shape, &field), shape))
+    };
+    named.filter_map(resized).collect()
+}
+
+/// The edit that writes down the guesses which a request could change, if there are any.
+pub fn writing_down_guesses(layout: &Layout, request: &Request) -> Option<Request> {
+    let mut due = BTreeMap::from_iter(resized(layout, request).into_values().map(|it| (it.id(), it)));
+    let (is_pipe, mut deleted) = (|shape: &ShapeView| Symbol::of(shape.kind()) == Symbol::Pipe, Vec::new());
     for item in items(request) {
-        let mut tied = Vec::new();
-        match item {
-            Request::Set { values } => {
-                let named = values.iter().filter(|it| TOGETHER.iter().any(|field| it.0.ends_with(field)));
-                for (shape, field) in named.filter_map(|it| split_attribute(&it.0).ok()) {
-                    if let Some(shape) = layout.shape(&shape).filter(|_| TOGETHER.contains(&&*field)) {
-                        due.insert(shape.id(), shape);
-                        written.insert(term(shape, &field));
-                    }
-                }
-            }
+        let tied = match item {
             Request::Define { eq, .. } => {
-                tied.extend(attributes_in(eq).iter().flatten().filter_map(|it| layout.shape(&it.0)));
+                Vec::from_iter(attributes_in(eq).iter().flatten().filter_map(|it| layout.shape(&it.0)))
             }
-            Request::Remove { constraint } => {
-                tied.extend(layout.constraint(constraint).iter().flat_map(|it| it.shapes()));
-            }
+            Request::Remove { constraint } => layout.constraint(constraint).iter().flat_map(|it| it.shapes()).collect(),
             Request::Delete { shape } => {
                 let shape = layout.shape(shape);
                 deleted.extend(shape.map(|it| it.id()));
-                tied.extend(
-                    shape.filter(is_pipe).iter().flat_map(|it| it.constraints()).flat_map(|it| it.shapes()),
-                );
+                shape.filter(is_pipe).iter().flat_map(|it| it.constraints()).flat_map(|it| it.shapes()).collect()
+            }
+            _ => continue,
+        };
+        if tied.iter().any(is_pipe) {
+            due.extend(tied.into_iter().map(|it| (it.id(), it)));
+        }
+    }
+    deleted.iter().for_each(|id| _ = due.remove(id));
+    let guesses = due.into_values().filter(|it| it.stated_facing().is_none()).filter_map(restating);
+    let values = Vec::from_iter(guesses.flatten());
+    (!values.is_empty()).then_some(Request::Set { values })
+}
+
+/// The same request, which also writes the rest of the three, for each fitting whose facing or size it writes. `None` if
+/// nothing is lacking. A size that it ties is left to that constraint.
+pub fn with_facings(layout: &Layout, request: &Request) -> Option<Request> {
+    let written = resized(layout, request);
+    let stated = written.values().filter(|it| it.stated_facing().is_some());
+    let mut fittings = BTreeMap::from_iter(stated.map(|&it| (it.id(), it)));
+    let mut decided = BTreeSet::from_iter(written.into_keys());
+    fittings.first_key_value()?;
+    for item in items(request) {
+        match item {
+            Request::Delete { shape } => _ = layout.shape(shape).and_then(|it| fittings.remove(&it.id())),
+            Request::Define { eq, adjust, computes, .. } => {
+                let named = attributes_in(eq).into_iter().flatten().map(|it| attribute_name(&it.0, &it.1));
+                decided.extend(named.chain(adjust.iter().flatten().chain(computes).cloned()));
             }
             _ => {}
         }
-        if tied.iter().any(is_pipe) {
-            due.extend(tied.into_iter().filter(|it| it.stated_facing().is_none()).map(|it| (it.id(), it)));
-        }
     }
-    let restating = |fitting: ShapeView| {
-        let size = |field: &&str| {
-            Some((term(fitting, field), fitting.value(field)?)).filter(|it| it.1 != Value::Error)
-        };
-        let sizes = TOGETHER[1..].iter().filter(|it| is_own(fitting, it)).filter_map(size);
-        Some(Vec::from_iter([writing(fitting, fitting.facing()?)?].into_iter().chain(sizes)))
-    };
-    let all = due.into_values().filter(|it| !deleted.contains(&it.id())).filter_map(restating);
-    let values = Vec::from_iter(all.flatten().filter(|it| !written.contains(&it.0)));
+    let all = fittings.into_values().filter_map(restating).flatten();
+    let values = Vec::from_iter(all.filter(|it| !decided.contains(&it.0)));
     (!values.is_empty()).then(|| match request {
         Request::Set { values: own } => Request::Set { values: [own.clone(), values].concat() },
         _ => Request::Batch([items(request), &[Request::Set { values }]].concat()),

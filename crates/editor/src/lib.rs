@@ -161,7 +161,10 @@ impl Editor {
         request: &Request,
         notes: Option<Step>,
     ) -> Result<(), Refusal> {
-        let stated = facing::stating_facings(host.layout(), request);
+        let guesses = facing::writing_down_guesses(host.layout(), request);
+        let guesses = guesses.filter(|_| host.rehearse(request).is_ok());
+        guesses.iter().for_each(|guesses| self.edit_for_good(host, guesses));
+        let stated = facing::with_facings(host.layout(), request);
         let cleared = gesture::clearing_declarations(host, stated.as_ref().unwrap_or(request)).or(stated);
         let request = cleared.as_ref().unwrap_or(request);
         self.edit_as(
@@ -169,7 +172,7 @@ impl Editor {
             request,
             Role::Do,
             self.history.sight().cloned(),
-            notes.filter(|_| cleared.is_none()),
+            notes.filter(|_| cleared.is_none() && guesses.is_none()),
         )
     }
 
@@ -191,6 +194,15 @@ impl Editor {
         self.history.record(before, request, host.layout());
         self.layout_changed(host.layout());
         Ok(())
+    }
+
+    /// Makes an edit that moves nothing and only brings old piping up to date. No undo takes it back, since colleagues may
+    /// be relying on it by then.
+    fn edit_for_good(&mut self, host: &mut impl Host, request: &Request) {
+        if let Ok(writer) = host.edit(request) {
+            self.note_writer(writer);
+            self.layout_changed(host.layout());
+        }
     }
 
     fn note_writer(&mut self, writer: Writer) {

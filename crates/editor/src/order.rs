@@ -36,7 +36,8 @@ impl Place {
     }
 }
 
-/// Gives a rank to each place that has none. If there is no room for one between two in order, all are numbered afresh.
+/// Gives a rank to each place that has none. If that leaves two in different places with one rank, and all were in order,
+/// they are numbered afresh.
 fn fill(places: &mut [Place]) {
     let ranked = Vec::from_iter(places.iter().filter(|it| it.rank.is_some()).copied());
     let mut ahead = ranked.iter().peekable();
@@ -56,7 +57,7 @@ fn fill(places: &mut [Place]) {
             (None, None) => place.along,
         });
     }
-    if ranked.is_sorted_by(Place::precedes) && !places.is_sorted_by(Place::precedes) {
+    if ranked.is_sorted_by(|one, next| one.rank == next.rank || one.precedes(next)) && !places.is_sorted_by(Place::precedes) {
         places.iter_mut().for_each(|it| it.rank = Some(it.along));
     }
 }
@@ -127,9 +128,10 @@ impl Lineups {
         Self { tied: tied.into_keys().collect(), ..lineups }
     }
 
-    /// The ranks that are due now. `handled` is the one shape that the gesture was on.
-    fn writes(&self, layout: &Layout, handled: Option<Id>) -> Vec<(String, Value)> {
-        let mut writes = Vec::new();
+    /// The first ranks of the guests that had none, and the ranks that the gesture has changed. `handled` is the one shape
+    /// that it was on.
+    fn writes(&self, layout: &Layout, handled: Option<Id>) -> [Vec<(String, Value)>; 2] {
+        let (mut first, mut changed) = (Vec::new(), Vec::new());
         for (&pipe, (before, was_in_order)) in &self.pipes {
             let guests = layout.shape_with(pipe).map(ShapePiping::guests).unwrap_or_default();
             let mut now = Vec::from_iter(guests.iter().map(Place::of));
@@ -141,15 +143,17 @@ impl Lineups {
             if now.len() == before.len() && now.iter().zip(before).all(is_as_before) {
                 continue;
             }
-            let mut before = before.clone();
+            let (stored, mut before) = (BTreeMap::from_iter(before.iter().map(|it| (it.guest, it.rank))), before.clone());
             fill(&mut before);
             let then = BTreeMap::from_iter(before.iter().map(|it| (it.guest, *it)));
             for place in &mut now {
                 place.rank = match then.get(&place.guest) {
-                    Some(then) => place.rank.or(then.rank),
+                    Some(then) if place.rank == stored[&place.guest] => then.rank,
+                    Some(_) => place.rank,
                     None => place.rank.filter(|_| !self.tied.contains(&place.guest.0)),
                 };
             }
+            let unchanged = now.clone();
             // A tee and its branch go together.
             let own = Vec::from_iter(before.iter().filter(|it| *was_in_order && Some(it.guest.0) == handled));
             let is_handled = |place: &Place| {
@@ -159,9 +163,12 @@ impl Lineups {
                 now.iter_mut().filter(|it| is_handled(it)).for_each(|it| it.rank = None);
             }
             fill(&mut now);
-            writes.extend(guests.iter().zip(now).filter_map(|(guest, place)| ranking(guest, place.rank?)));
+            for ((guest, was), is) in guests.iter().zip(unchanged).zip(now) {
+                first.extend(was.rank.and_then(|rank| ranking(guest, rank)));
+                changed.extend(is.rank.filter(|_| is.rank != was.rank).and_then(|rank| ranking(guest, rank)));
+            }
         }
-        writes
+        [first, changed]
     }
 }
 
@@ -172,9 +179,12 @@ fn ranking(guest: &Guest, rank: i64) -> Option<(String, Value)> {
 }
 
 impl Editor {
-    /// Writes the ranks that a gesture has made due, in the open step.
+    /// Writes the ranks that a gesture has made due. Those that it has changed are part of the open step.
     pub(crate) fn keep_order(&mut self, host: &mut impl Host, before: &Lineups, handled: Option<Id>) {
-        let values = before.writes(host.layout(), handled);
+        let [first, values] = before.writes(host.layout(), handled);
+        if !first.is_empty() {
+            self.edit_for_good(host, &Request::Set { values: first });
+        }
         if !values.is_empty() {
             self.attempt(host, &Request::Set { values });
         }

@@ -12,7 +12,7 @@ use loft_layout::{ConstraintView, Id, MAX_LENGTH, Request, ShapeView, attribute_
 use loft_piping::{Line, SEAT, ShapePiping};
 use rustc_hash::FxHashSet;
 
-use crate::facing::stating_facings;
+use crate::facing::writing_down_guesses;
 use crate::figure::{Figure, Symbol, number, term};
 use crate::geometry::{AXES, Axis, Rect};
 use crate::gesture::{OFFSETS, Room};
@@ -186,9 +186,8 @@ impl Editor {
         let renewals = renewals(host, fittings);
         if !renewals.is_empty() {
             let request = self.renewing(host, renewals);
-            let request = stating_facings(host.layout(), &request).unwrap_or(request);
-            host.edit(&request).into_iter().for_each(|writer| self.note_writer(writer));
-            self.layout_changed(host.layout());
+            let guesses = writing_down_guesses(host.layout(), &request);
+            guesses.iter().chain([&request]).for_each(|it| self.edit_for_good(host, it));
         }
     }
 

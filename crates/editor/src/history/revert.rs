@@ -18,6 +18,7 @@ use loft_layout::{
     Attr, AttributeView, Handle, Id, Layout, Overheard, Piece, Request, ShapeView, Value, Writer, WrittenBy,
     attribute_name, shown_values, takes_back,
 };
+use loft_piping::{FACING, RANKS};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::in_deleting_order;
@@ -172,6 +173,11 @@ impl<'a> Case<'a> {
     }
 }
 
+/// Whether the editor gives old piping this attribute outside the history.
+fn is_written_for_good(field: &str) -> bool {
+    field == FACING || RANKS.contains(&field)
+}
+
 fn blank_like(value: &Value) -> Value {
     if let Value::Text(_) = value { Value::Text(String::new()) } else { Value::Number(0) }
 }
@@ -246,7 +252,7 @@ impl<'a> Planner<'a> {
             let (now, is_own) = (attribute.value(), self.case.own.contains(&attribute.written().writer()));
             match shown_values(values).find(|(field, _)| *field == attribute.field_name()) {
                 Some((_, then)) => *then != now && (attribute.is_source() || !is_own),
-                None => now != blank_like(&now),
+                None => now != blank_like(&now) && !(is_own && is_written_for_good(attribute.field().name())),
             }
         })
     }

@@ -102,6 +102,7 @@ impl Editor {
         let writes = found.into_iter().filter(|&it| !host.layout().has_constraint(it));
         edit.extend(writes.map(|it| Request::Close { key: Key::Work(it), closing: Closing::Restored }));
         let request = Request::Batch(edit);
+        let request = crate::facing::with_facings(host.layout(), &request).unwrap_or(request);
         let notes = Step::before(host.layout(), &request);
         let sight = step.sight.clone().widened(&self.writers);
         self.edit_as(host, &request, role, Some(sight), Some(notes))?;

@@ -9,45 +9,67 @@ use serde_json::json;
 
 use crate::desk::{Desk, seeds};
 
-const FITTINGS: [&str; 3] = ["valve", "flange", "tee"];
+pub const FITTINGS: [&str; 3] = ["valve", "flange", "tee"];
 const RADIUS: f64 = 25.0;
 const SLACK: f64 = 0.01;
 
+pub fn text_of(desk: &Desk, shape: &str, field: &str) -> Option<String> {
+    Some(desk.host.layout.shape(shape)?.attribute(field)?.text()?.into())
+}
+
+/// The pipe that a fitting or an end was put on, if that is still there.
+pub fn mount(desk: &Desk, shape: &str, field: &str) -> Option<String> {
+    text_of(desk, shape, field).filter(|name| desk.host.layout.shape(name).is_some_and(|it| it.kind() == "pipe"))
+}
+
 /// A pipe, as a ruler that is laid along it.
-struct Ruler {
+pub struct Ruler {
     start: [f64; 2],
     way: [f64; 2],
-    length: f64,
+    pub length: f64,
+    /// What its ends were put on.
+    mounts: Vec<String>,
 }
 
 impl Ruler {
-    fn along(desk: &Desk, pipe: &str) -> Self {
+    pub fn along(desk: &Desk, pipe: &str) -> Self {
         let [x1, y1, x2, y2] = desk.of(pipe, ["x1", "y1", "x2", "y2"]);
         let length = (x2 - x1).hypot(y2 - y1);
-        Self { start: [x1, y1], way: [x2 - x1, y2 - y1].map(|it| it / length.max(1e-9)), length }
+        let mounts = ["start_on", "end_on"].iter().filter_map(|field| text_of(desk, pipe, field)).collect();
+        Self { start: [x1, y1], way: [x2 - x1, y2 - y1].map(|it| it / length.max(1e-9)), length, mounts }
     }
 
-    fn at(&self, along: f64) -> [f64; 2] {
+    pub fn at(&self, along: f64) -> [f64; 2] {
         [0, 1].map(|axis| self.start[axis] + self.way[axis] * along)
     }
 
     /// How far along it a place is, and how far aside.
-    fn measure(&self, [x, y]: [f64; 2]) -> [f64; 2] {
+    pub fn measure(&self, [x, y]: [f64; 2]) -> [f64; 2] {
         let [x, y] = [x - self.start[0], y - self.start[1]];
         [x * self.way[0] + y * self.way[1], (x * self.way[1] - y * self.way[0]).abs()]
     }
 
+    fn is_parallel_to(&self, other: &Self) -> bool {
+        (self.way[0] * other.way[1] - self.way[1] * other.way[0]).abs() < 0.19
+    }
+
     /// From where to where it has a fitting that is drawn in line with it.
-    fn span_of(&self, desk: &Desk, fitting: &str) -> Option<[f64; 2]> {
+    pub fn span_of(&self, desk: &Desk, fitting: &str) -> Option<[f64; 2]> {
         let (shape, is_upright) = (desk.host.layout.shape(fitting)?, self.way[1].abs() > self.way[0].abs());
         let flows_upright = Pose::of_shape(shape).is_upright() != (shape.kind() == "flange");
         let [along, aside] = self.measure(desk.of(fitting, ["cx", "cy"]));
         let half = desk.of(fitting, ["w", "h"])[usize::from(is_upright)] / 2.0;
         let is_spare = shape.ends().any(|it| it.is_declared());
+        // A pipe only crosses a valve or a flange that sits on another at an angle.
+        let is_crossed = shape.kind() != "tee"
+            && mount(desk, fitting, "sits_on").is_some_and(|it| !Self::along(desk, &it).is_parallel_to(self));
         let is_in_line = aside <= if is_spare { 1.0 } else { RADIUS + 0.002 }
+            && !is_crossed
             && (shape.kind() == "tee" || flows_upright == is_upright);
         // A pipe that is drawn from a flange starts at its middle.
-        let starts_there = aside < SLACK && [0.0, self.length].iter().any(|end| (along - end).abs() < SLACK);
+        let is_inside = aside < desk.of(fitting, ["h", "w"])[usize::from(is_upright)] / 2.0;
+        let starts_there = (aside < SLACK || is_inside && self.mounts.iter().any(|it| it == fitting))
+            && [0.0, self.length].iter().any(|end| (along - end).abs() < SLACK);
         let (axis, middle) = (usize::from(is_upright), desk.of(fitting, ["cx", "cy"]));
         let [start, end] = [0.0, self.length].map(|end| self.at(end)[axis] - middle[axis]);
         let is_between_its_faces = start.min(end) < half - SLACK && start.max(end) > SLACK - half;
@@ -62,13 +84,13 @@ impl Desk {
         pieces.expect("it has a length").iter().map(|piece| piece.length as f64 / 1000.0).collect()
     }
 
-    fn all(&self, kinds: &[&str]) -> Vec<String> {
+    pub fn all(&self, kinds: &[&str]) -> Vec<String> {
         self.host.layout.shapes().filter(|it| kinds.contains(&it.kind())).map(|it| it.name().into()).collect()
     }
 }
 
 /// What is wrong with a pipe or its pieces, or else how many fittings it has.
-fn judge(desk: &Desk, pipe: &str) -> Result<usize, String> {
+pub fn judge(desk: &Desk, pipe: &str) -> Result<usize, String> {
     let ruler = Ruler::along(desk, pipe);
     for other in desk.all(&["pipe"]).iter().filter(|it| *it != pipe) {
         let [one, two] = [["x1", "y1"], ["x2", "y2"]].map(|end| ruler.measure(desk.of(other, end)));
@@ -84,7 +106,7 @@ fn judge(desk: &Desk, pipe: &str) -> Result<usize, String> {
     }
     let marks = [&[0.0], spans.as_flattened(), &[ruler.length]].concat();
     let gaps = marks.chunks(2).map(|gap| gap[1] - gap[0]);
-    let wanted = Vec::from_iter(gaps.filter(|&gap| gap >= 1.0));
+    let wanted = Vec::from_iter(gaps.filter(|&gap| gap >= 1.0 - 0.0005));
     let cuts = Vec::from_iter(desk.cuts(pipe).into_iter().filter(|&cut| cut >= 1.0));
     match wanted.len() == cuts.len()
         && wanted.iter().zip(&cuts).all(|(one, other)| (one - other).abs() < SLACK)
@@ -95,13 +117,14 @@ fn judge(desk: &Desk, pipe: &str) -> Result<usize, String> {
 }
 
 /// A place on a pipe, which is often at an end or close to one.
-fn place_on_a_pipe(desk: &Desk, random: &mut ChaCha8Rng) -> Option<[i64; 2]> {
+pub fn place_on_a_pipe(desk: &Desk, random: &mut ChaCha8Rng) -> Option<[i64; 2]> {
     let ruler = Ruler::along(desk, desk.all(&["pipe"]).choose(random)?);
     let along = *[0.0, 150.0, ruler.length / 2.0, ruler.length * random.random::<f64>()].choose(random)?;
     Some(ruler.at(if random.random() { along } else { ruler.length - along }).map(|it| it.round() as i64))
 }
 
-fn gesture(desk: &mut Desk, random: &mut ChaCha8Rng) -> Option<()> {
+/// Gives the shape that it has dragged, if it has.
+pub fn gesture(desk: &mut Desk, random: &mut ChaCha8Rng) -> Option<String> {
     let any = desk.all(&["tank", "pipe", "valve", "flange", "tee"]).choose(random)?.clone();
     let turn = json!({"turn": (["clockwise", "mirror-across", "mirror-down"].choose(random))});
     match random.random_range(0..16) {
@@ -130,9 +153,12 @@ fn gesture(desk: &mut Desk, random: &mut ChaCha8Rng) -> Option<()> {
             desk.run("delete");
             desk.leave_open();
         }
-        _ => desk.drag(&[&any], [(); 2].map(|()| f64::from(random.random_range(-20..=20)) * 40.0)),
+        _ => {
+            desk.drag(&[&any], [(); 2].map(|()| f64::from(random.random_range(-20..=20)) * 40.0));
+            return Some(any);
+        }
     }
-    Some(())
+    None
 }
 
 #[test]

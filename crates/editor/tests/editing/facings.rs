@@ -118,3 +118,35 @@ fn a_fitting_turns_to_its_first_pipe_and_is_listed_if_it_is_made_to_face_away() 
         assert_eq!(desk.wrongs(), [format!("{fitting} lies across {pipe}")]);
     }
 }
+
+#[test]
+fn a_length_that_an_undo_brings_back_is_never_taken_for_a_width() {
+    let mut ana = two_pipes(&[]);
+    let valve = ana.put_stubby("valve");
+    assert!(ana.set(&valve, "w", "100"));
+    ana.host.edits.clear();
+    let mut ben = ana.colleague();
+    ben.select(&["P"]);
+    assert!(ben.turn("clockwise"));
+    ana.host.now_us += 1_000_000;
+    ana.run("undo");
+    ana.exchange(&mut ben);
+    assert_eq!(ana.wrongs(), [format!("{valve} lies across P")]);
+    ana.select(&[&valve]);
+    assert!(ana.turn("clockwise"));
+    assert_eq!(ana.taken_off("P"), 60.0);
+}
+
+#[test]
+fn an_undo_leaves_the_facing_that_an_old_fitting_was_given() {
+    let mut ana = two_pipes(&OLD_VALVE);
+    let mut ben = ana.colleague();
+    ana.pipe(&[[300, 90], [300, 500]]);
+    ana.exchange(&mut ben);
+    ben.select(&["P"]);
+    ben.run("delete");
+    ana.exchange(&mut ben);
+    ana.run("undo");
+    ana.drag(&["V"], [2700.0, 500.0]);
+    assert_eq!(ana.taken_off("Q"), 60.0);
+}

@@ -2,6 +2,7 @@
 
 use loft_editor::Host;
 use loft_layout::{Field, Layout, Request, ShapeView, Value, attribute_name};
+use loft_piping::{RANKS, ShapePiping, out_of_order};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -111,11 +112,13 @@ fn a_redone_deletion_leaves_the_pipe_where_the_first_did() {
     }
 }
 
-/// An attribute that was added cannot be taken away, so empty ones are left out.
+/// An attribute that was added cannot be taken away, so empty ones are left out. So are ranks, since piping that had
+/// none keeps its first. An export has the order that they give.
 fn values_of(shape: ShapeView) -> Vec<(String, Value)> {
     let (mut values, standard) = (shape.values(), Field::standard(shape.kind()).len());
     let mut further = values.split_off(standard);
     further.retain(|(_, value)| ![Value::Number(0), Value::Text(String::new())].contains(value));
+    further.retain(|(name, _)| !RANKS.contains(&&**name));
     further.sort_by(|a, b| a.0.cmp(&b.0));
     values.into_iter().chain(further).map(|(name, value)| (name.into(), value)).collect()
 }
@@ -126,6 +129,8 @@ pub fn export(layout: &Layout) -> Vec<String> {
     let constraints = layout.constraints().filter_map(loft_formats::constraint_line);
     let mut lines: Vec<_> =
         shapes.chain(constraints).chain(layout.checks().map(loft_formats::check_line)).collect();
+    let disordered = layout.shapes().filter(|it| out_of_order(&it.guests()).is_some());
+    lines.extend(disordered.map(|pipe| format!("{} is out of order", pipe.name())));
     lines.sort();
     lines
 }

@@ -4,6 +4,7 @@ mod breaking;
 mod colleagues;
 mod constraints;
 mod cutting;
+mod cutting_together;
 mod desk;
 mod dimensions;
 mod ends;

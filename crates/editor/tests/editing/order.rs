@@ -6,6 +6,10 @@ use crate::desk::Desk;
 use crate::facings::{OLD_VALVE, two_pipes};
 
 const NOTHING: [&str; 0] = [];
+const OLD_BRANCH: [&str; 2] = [
+    r#"{"shape":"R","kind":"pipe","x1":600,"x2":600,"y2":500,"start_on":"P","end_open":"vent"}"#,
+    r#"{"constraint":"c3","eq":"R.y1 = P.y1"}"#,
+];
 
 /// A main with a branch and a tee at 2,000, and a valve.
 fn plant(valve_at: i64) -> (Desk, [String; 4]) {
@@ -101,10 +105,6 @@ fn what_two_people_add_unseen_is_in_order_and_is_watched() {
 
 #[test]
 fn piping_from_an_earlier_release_is_watched_from_the_first_gesture_that_changes_its_spacing() {
-    let branch = [
-        r#"{"shape":"R","kind":"pipe","x1":600,"x2":600,"y2":500,"start_on":"P","end_open":"vent"}"#,
-        r#"{"constraint":"c3","eq":"R.y1 = P.y1"}"#,
-    ];
     let stretches: [fn(&mut Desk); 2] = [
         |desk| assert!(desk.set("P", "x2", "2000")),
         |desk| {
@@ -113,7 +113,7 @@ fn piping_from_an_earlier_release_is_watched_from_the_first_gesture_that_changes
         },
     ];
     for stretch in stretches {
-        let mut desk = two_pipes(&[&OLD_VALVE[..], &branch].concat());
+        let mut desk = two_pipes(&[&OLD_VALVE[..], &OLD_BRANCH].concat());
         desk.host.edits.clear();
         desk.drag(&["P", "R"], [50.0, 50.0]);
         assert!(desk.written().iter().all(|it| !it.ends_with("rank")));
@@ -153,5 +153,31 @@ fn a_branch_that_slides_off_its_pipe_and_back_keeps_its_place_in_the_order() {
     [1000, 3500].into_iter().for_each(|x| _ = desk.put("flange", [x, 0]));
     desk.drag(&["C"], [3000.0, 0.0]);
     desk.drag(&["C"], [-1200.0, 0.0]);
+    assert_eq!(desk.disorders(), [format!("order:{main}")]);
+}
+
+#[test]
+fn an_undo_leaves_the_first_ranks_on_which_a_colleague_may_be_relying() {
+    let mut ana = two_pipes(&[]);
+    let lines = [&OLD_VALVE[..], &OLD_BRANCH].concat().join("\n");
+    let import = loft_layout::Request::Batch(loft_formats::read_layout(lines.as_bytes()).unwrap().edits);
+    assert_eq!(ana.call("import", json!({"text": loft_formats::edit_json(&import)})), true);
+    assert!(ana.set("P", "x2", "1100"));
+    ana.host.edits.clear();
+    let mut ben = ana.colleague();
+    ana.run("undo");
+    ben.host.now_us += 1_000_000;
+    assert!(ben.set("P", "x2", "2000"));
+    ana.exchange(&mut ben);
+    assert_eq!(ana.wrongs(), ["R and V have changed places on P"]);
+    assert_eq!((ana.run("undo"), ana.host.layout.shape_count()), (json!(null), 2));
+}
+
+#[test]
+fn two_that_were_given_one_rank_are_told_apart_before_they_cross() {
+    let (mut desk, [main, valve, branch, tee]) = plant(1500);
+    let ranks = [(valve, "sits"), (branch, "end"), (tee, "sits")].map(|(it, what)| (format!("{it}.{what}_rank"), json!(7)));
+    desk.edit(json!({"op": "set", "values": serde_json::Map::from_iter(ranks)}));
+    desk.drag(&["C"], [-1000.0, 0.0]);
     assert_eq!(desk.disorders(), [format!("order:{main}")]);
 }

@@ -158,12 +158,12 @@ fn an_old_seat_is_renewed_when_it_is_touched_and_that_is_undone_with_the_gesture
     ];
     for (gesture, first) in gestures {
         let mut desk = two_pipes(&OLD_VALVE);
-        desk.drag(&["P", "V"], [0.0, 0.0]);
+        desk.edit(json!({"op": "set", "values": {"V.facing": "right"}}));
         let before = desk.exported();
         gesture(&mut desk);
         let valve = desk.host.layout.shape("V").unwrap();
         assert!(valve.constraints().all(|it| it.eq().contains("hypot")) && valve.checks().next().is_none());
-        assert!(valve.value("dx").is_none() && valve.value("facing").is_some());
+        assert!(valve.value("dx").is_none());
         assert!((desk.cuts("P")[0] - first).abs() < 0.0015, "{:?}", desk.cuts("P"));
         assert_eq!(desk.wrongs(), NOTHING);
         assert_eq!(desk.run("undo"), json!(null));
