@@ -74,14 +74,16 @@ pub fn turning_to_its_pipes(fitting: ShapeView) -> Option<Writes> {
 
 /// The writes that say again which way a fitting faces, and how large it is.
 fn restating(fitting: ShapeView) -> Option<Writes> {
-    let size = |field: &&str| Some((term(fitting, field), fitting.value(field)?)).filter(|it| it.1 != Value::Error);
+    let size =
+        |field: &&str| Some((term(fitting, field), fitting.value(field)?)).filter(|it| it.1 != Value::Error);
     let sizes = TOGETHER[1..].iter().filter(|it| is_own(fitting, it)).filter_map(size);
     Some(Vec::from_iter([writing(fitting, fitting.facing()?)?].into_iter().chain(sizes)))
 }
 
 /// The shapes whose facings or sizes a request writes, by the names of those attributes.
 fn resized<'a>(layout: &'a Layout, request: &Request) -> BTreeMap<String, ShapeView<'a>> {
-    let values = items(request).iter().flat_map(|it| if let Request::Set { values } = it { &values[..] } else { &[] });
+    let values =
+        items(request).iter().flat_map(|it| if let Request::Set { values } = it { &values[..] } else { &[] });
     let named = values.filter(|it| TOGETHER.iter().any(|field| it.0.ends_with(field)));
     let resized = |(name, _): &(String, Value)| {
         let (shape, field) = split_attribute(name).ok().filter(|it| TOGETHER.contains(&&*it.1))?;
@@ -99,11 +101,18 @@ pub fn writing_down_guesses(layout: &Layout, request: &Request) -> Option<Reques
             Request::Define { eq, .. } => {
                 Vec::from_iter(attributes_in(eq).iter().flatten().filter_map(|it| layout.shape(&it.0)))
             }
-            Request::Remove { constraint } => layout.constraint(constraint).iter().flat_map(|it| it.shapes()).collect(),
+            Request::Remove { constraint } => {
+                layout.constraint(constraint).iter().flat_map(|it| it.shapes()).collect()
+            }
             Request::Delete { shape } => {
                 let shape = layout.shape(shape);
                 deleted.extend(shape.map(|it| it.id()));
-                shape.filter(is_pipe).iter().flat_map(|it| it.constraints()).flat_map(|it| it.shapes()).collect()
+                shape
+                    .filter(is_pipe)
+                    .iter()
+                    .flat_map(|it| it.constraints())
+                    .flat_map(|it| it.shapes())
+                    .collect()
             }
             _ => continue,
         };

@@ -57,7 +57,9 @@ fn fill(places: &mut [Place]) {
             (None, None) => place.along,
         });
     }
-    if ranked.is_sorted_by(|one, next| one.rank == next.rank || one.precedes(next)) && !places.is_sorted_by(Place::precedes) {
+    if ranked.is_sorted_by(|one, next| one.rank == next.rank || one.precedes(next))
+        && !places.is_sorted_by(Place::precedes)
+    {
         places.iter_mut().for_each(|it| it.rank = Some(it.along));
     }
 }
@@ -143,7 +145,8 @@ impl Lineups {
             if now.len() == before.len() && now.iter().zip(before).all(is_as_before) {
                 continue;
             }
-            let (stored, mut before) = (BTreeMap::from_iter(before.iter().map(|it| (it.guest, it.rank))), before.clone());
+            let (stored, mut before) =
+                (BTreeMap::from_iter(before.iter().map(|it| (it.guest, it.rank))), before.clone());
             fill(&mut before);
             let then = BTreeMap::from_iter(before.iter().map(|it| (it.guest, *it)));
             for place in &mut now {

@@ -19,7 +19,8 @@ pub fn text_of(desk: &Desk, shape: &str, field: &str) -> Option<String> {
 
 /// The pipe that a fitting or an end was put on, if that is still there.
 pub fn mount(desk: &Desk, shape: &str, field: &str) -> Option<String> {
-    text_of(desk, shape, field).filter(|name| desk.host.layout.shape(name).is_some_and(|it| it.kind() == "pipe"))
+    text_of(desk, shape, field)
+        .filter(|name| desk.host.layout.shape(name).is_some_and(|it| it.kind() == "pipe"))
 }
 
 /// A pipe, as a ruler that is laid along it.

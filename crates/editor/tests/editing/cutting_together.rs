@@ -43,7 +43,8 @@ type Places = BTreeMap<String, BTreeMap<(String, &'static str), f64>>;
 fn places(desk: &Desk) -> Places {
     let mut places = Places::new();
     for shape in desk.all(&["pipe", "valve", "flange", "tee"]) {
-        for (field, spot) in [("sits_on", ["cx", "cy"]), ("start_on", ["x1", "y1"]), ("end_on", ["x2", "y2"])] {
+        for (field, spot) in [("sits_on", ["cx", "cy"]), ("start_on", ["x1", "y1"]), ("end_on", ["x2", "y2"])]
+        {
             let Some(pipe) = mount(desk, &shape, field) else { continue };
             let ruler = Ruler::along(desk, &pipe);
             let [along, aside] = ruler.measure(desk.of(&shape, spot));
@@ -59,8 +60,12 @@ fn places(desk: &Desk) -> Places {
 fn compare(before: &Places, after: &Places, dragged: &BTreeSet<String>) -> Result<usize, String> {
     let mut kept = 0;
     for (pipe, then, now) in before.iter().filter_map(|(pipe, then)| Some((pipe, then, after.get(pipe)?))) {
-        let was_dragged = |at: f64| then.iter().any(|(it, other)| dragged.contains(&it.0) && (other - at).abs() < 0.01);
-        let both = then.iter().filter(|it| !was_dragged(*it.1)).filter_map(|(it, &at)| Some((it, at, *now.get(it)?)));
+        let was_dragged =
+            |at: f64| then.iter().any(|(it, other)| dragged.contains(&it.0) && (other - at).abs() < 0.01);
+        let both = then
+            .iter()
+            .filter(|it| !was_dragged(*it.1))
+            .filter_map(|(it, &at)| Some((it, at, *now.get(it)?)));
         let both = Vec::from_iter(both);
         for (one, other) in both.iter().flat_map(|one| both.iter().map(move |other| (one, other))) {
             if one.1 < other.1 - 0.01 && one.2 > other.2 + 0.01 {
@@ -135,7 +140,8 @@ impl Person {
                 }
             }
             2..4 => {
-                let (fitting, at) = (desk.all(&FITTINGS).choose(random)?.clone(), place_on_a_pipe(desk, random)?);
+                let (fitting, at) =
+                    (desk.all(&FITTINGS).choose(random)?.clone(), place_on_a_pipe(desk, random)?);
                 desk.select(&[&fitting]);
                 let text = desk.run("copy");
                 desk.call("paste", json!({"text": text, "at": at}));
@@ -185,7 +191,8 @@ fn either_a_problem_is_listed_or_lengths_and_order_are_as_they_were_made() {
         let (mut sound, mut before) = (start.host.layout.clone(), places(&start));
         let mut people = [2, 3].map(|seed| Person::opening(&sound, seed));
         for step in 0..50 {
-            let (mut dragged, acting) = (BTreeSet::new(), *[&[0][..], &[1], &[0, 1], &[1, 0]].choose(&mut random).unwrap());
+            let (mut dragged, acting) =
+                (BTreeSet::new(), *[&[0][..], &[1], &[0, 1], &[1, 0]].choose(&mut random).unwrap());
             for (turn, &who) in (0..).zip(acting) {
                 let host = &mut people[who].desk.host;
                 (host.now_us, host.states_in_full) = ((2 * step + turn + 1) * 1_000_000, true);
@@ -209,13 +216,16 @@ fn either_a_problem_is_listed_or_lengths_and_order_are_as_they_were_made() {
             let counts = measure(desk).and_then(|lengths| Ok((lengths, compare(&before, &after, &dragged)?)));
             let (lengths, pairs) = counts.unwrap_or_else(|fault| {
                 let (then, now) = (Desk::opening(&sound, 1).exported(), desk.exported());
-                let [gone, new] = [then.difference(&now), now.difference(&then)].map(|it| Vec::from_iter(it.cloned()).join("\n"));
+                let [gone, new] = [then.difference(&now), now.difference(&then)]
+                    .map(|it| Vec::from_iter(it.cloned()).join("\n"));
                 panic!("seed {seed}, step {step}, by {acting:?}: {fault}\nwas\n{gone}\nis\n{new}")
             });
             (measured, ordered) = (measured + lengths, ordered + pairs);
             (sound, before) = (desk.host.layout.clone(), after);
         }
     }
-    println!("{measured} lengths, {ordered} pairs in order, {disorders} listed out of order, {concurrent} concurrent steps");
+    println!(
+        "{measured} lengths, {ordered} pairs in order, {disorders} listed out of order, {concurrent} concurrent steps"
+    );
     assert!(measured > 0 && ordered > 0 && disorders > 0 && concurrent > 0);
 }

@@ -176,7 +176,8 @@ fn an_undo_leaves_the_first_ranks_on_which_a_colleague_may_be_relying() {
 #[test]
 fn two_that_were_given_one_rank_are_told_apart_before_they_cross() {
     let (mut desk, [main, valve, branch, tee]) = plant(1500);
-    let ranks = [(valve, "sits"), (branch, "end"), (tee, "sits")].map(|(it, what)| (format!("{it}.{what}_rank"), json!(7)));
+    let ranks = [(valve, "sits"), (branch, "end"), (tee, "sits")]
+        .map(|(it, what)| (format!("{it}.{what}_rank"), json!(7)));
     desk.edit(json!({"op": "set", "values": serde_json::Map::from_iter(ranks)}));
     desk.drag(&["C"], [-1000.0, 0.0]);
     assert_eq!(desk.disorders(), [format!("order:{main}")]);
