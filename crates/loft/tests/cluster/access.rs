@@ -259,7 +259,7 @@ fn the_list_of_nodes_takes_the_secret_and_holds_only_addresses() {
         let nodes = Vec::from_iter(cluster.file.nodes.iter().map(listed));
         assert_eq!(
             body,
-            json!({"cluster": cluster.file.cluster, "node": node.name, "nodes": nodes, "user": null, "layout": "main", "may_keep": true})
+            json!({"cluster": cluster.file.cluster, "node": node.name, "nodes": nodes, "user": null, "layout": "main", "may_keep": true, "people": ["admin"]})
         );
     }
 }
