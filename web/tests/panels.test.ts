@@ -358,6 +358,9 @@ scenario(
     await ann.enter("attr-material", "304");
     await bob.has({ "A.material": 304 });
     await becomes(() => ann.the("attr-material").inputValue(), "304");
+    await ann.enter("attr-material", "304L");
+    await bob.has({ "A.material": "304L" });
+    await becomes(() => ann.the("attr-material").inputValue(), "304L");
     await ann.the("attr-material").click();
     await ann.press("ControlOrMeta+a", "Backspace", "Enter");
     await becomes(() => bob.values("A.material"), [null]);

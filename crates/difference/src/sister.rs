@@ -17,7 +17,7 @@ fn otherwise(own: &Value, released: &Value) -> Option<String> {
 }
 
 fn are_spellings(a: &str, b: &str) -> bool {
-    a != b && a.trim().eq_ignore_ascii_case(b.trim())
+    a != b && loft_layout::name_key(a) == loft_layout::name_key(b)
 }
 
 /// `going` has the attributes that a difference takes away, by origin.

@@ -74,7 +74,7 @@ impl Editor {
         typed: &str,
     ) -> bool {
         // The inspector shows `x` as X and `label` as Label.
-        let (lower, name) = (field.trim().to_lowercase(), Typed::in_form(host.layout(), field).name);
+        let (lower, name) = (loft_layout::name_key(field), Typed::in_form(host.layout(), field).name);
         let clash = host.layout().shape(shape).and_then(|view| {
             let is_standard =
                 view.attribute(&lower).is_some_and(|it| Field::standard(view.kind()).contains(it.field()));

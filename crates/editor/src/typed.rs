@@ -1,9 +1,9 @@
 //! What a typed name and value mean. Every form, part list and drawing is read by this.
 //!
-//! A name is that of the attribute that exists, whatever its case. A value is a length where it has to be, and
+//! A name is that of the attribute that exists, whatever its case, and a name or a code is [`tidied`]. A value is a length where it has to be, and
 //! elsewhere only if that loses nothing: the codes `1.4404`, `7.10` and `0042` stay texts.
 
-use loft_layout::{Field, Layout, ShapeView, Value, format_mm};
+use loft_layout::{Field, Layout, ShapeView, Value, format_mm, name_key, tidied};
 use loft_piping::{DECLARATIONS, FACING, MOUNTS, RANKS, SEAT, VALVE_TYPE};
 
 use crate::explain::noun;
@@ -28,20 +28,21 @@ pub struct Typed {
 impl Typed {
     /// Looks a name up. One that the layout has in just this spelling is taken as it is.
     pub fn named(layout: &Layout, typed: &str) -> Self {
-        let lower = typed.trim().to_lowercase();
-        let alike = layout.further_fields(|name| name.trim().to_lowercase() == lower);
+        let lower = name_key(typed);
+        let alike = layout.further_fields(|name| name_key(name) == lower);
         let names = || alike.iter().map(|field| field.name());
+        let new = tidied(typed);
         let name = (names().find(|name| *name == typed))
             .or(is_own_text(&lower).map(|_| &*lower))
             .or(names().max())
-            .unwrap_or(typed.trim());
+            .unwrap_or(&new);
         let has_numbers = alike.iter().filter(|it| it.name() == name).map(|it| !it.is_text()).max();
         Self { name: name.into(), has_numbers }
     }
 
     /// The same in a form, which shows `x` as X and `system` as System.
     pub(crate) fn in_form(layout: &Layout, typed: &str) -> Self {
-        let lower = typed.trim().to_lowercase();
+        let lower = name_key(typed);
         Self::named(layout, if is_own_text(&lower).is_some() { &lower } else { typed })
     }
 
@@ -65,7 +66,7 @@ impl Typed {
 
     /// The value that a text gives a shape, or a new one. `length` is what it reads as, by its source's decimal mark.
     pub fn value(&self, shape: Option<ShapeView>, text: &str, length: Option<i64>) -> Value {
-        let text = if self.name == "label" { text } else { text.trim() };
+        let text = &*if self.name == "label" { text.into() } else { tidied(text) };
         let is_meant = |&length: &i64| match self.fixed_as_text(shape) {
             Some(true) => false,
             _ if text.ends_with("mm") || is_own_text(&self.name).is_some() => true,

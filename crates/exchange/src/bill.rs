@@ -5,7 +5,7 @@ use std::io::{self, BufWriter, Write};
 
 use loft_formats::Lack;
 use loft_layout::raw::PIPE_KIND;
-use loft_layout::{Field, Layout, ShapeView, Value, format_mm, parse_mm};
+use loft_layout::{Field, Layout, ShapeView, Value, format_mm, name_key, parse_mm, tidied};
 use loft_query::{Matcher, Query};
 
 use crate::export::parts::{ERROR, guarded, write_rows};
@@ -93,6 +93,12 @@ fn lapse(query: &Query, counted: &[ShapeView], layout: &Layout, other: &Layout) 
     ))
 }
 
+/// A name, and then the further ones of a layout that look like it.
+fn spellings<'a>(layout: &'a Layout, name: &'a str) -> Vec<&'a str> {
+    let others = layout.further_names().filter(|it| *it != name && name_key(it) == name_key(name));
+    [name].into_iter().chain(BTreeSet::from_iter(others)).collect()
+}
+
 fn is_material(shape: &ShapeView) -> bool {
     !matches!(shape.kind(), "text" | "frame") || Cell::from(shape.value("part")) != Cell::Empty
 }
@@ -138,6 +144,8 @@ impl Bill {
         };
         let mut keys = Vec::<String>::new();
         for &name in by.iter().chain(own) {
+            let name =
+                KEYS.into_iter().chain(["id", "label"]).find(|it| *it == name_key(name)).unwrap_or(name);
             if taken.contains(&name) || name == COVERS {
                 return Err(format!("cannot group by {name}, which is one of the list's own columns"));
             }
@@ -153,10 +161,10 @@ impl Bill {
         let is_known = |name: &str| {
             ["id", "kind"].contains(&name)
                 || ["box", PIPE_KIND].into_iter().flat_map(Field::standard).any(|it| it.name() == name)
-                || sides
-                    .iter()
-                    .flatten()
-                    .any(|it| it.layout.shapes().any(|shape| shape.value(name).is_some()))
+                || sides.iter().flatten().any(|it| {
+                    let names = spellings(it.layout, name);
+                    it.layout.shapes().any(|shape| names.iter().any(|name| shape.value(name).is_some()))
+                })
         };
         if let Some(name) = self.keys.iter().find(|name| !is_known(name)) {
             return refuse(format!("cannot group by {name:.80}, which no shape has"));
@@ -231,20 +239,28 @@ impl Bill {
         })
     }
 
-    fn key(&self, shape: ShapeView) -> Vec<Cell> {
-        let cell = |name: &String| match &**name {
-            "id" => Cell::Text(shape.name().into()),
-            "kind" => Cell::Text(shape.kind().into()),
-            "part" | "label" => shape.value(name).into(),
-            name => Cell::from(shape.value(name)).by_its_looks(),
-        };
-        self.keys.iter().map(cell).collect()
+    /// What tells a shape's row from the others.
+    fn key<'a>(&'a self, layout: &'a Layout) -> impl Fn(ShapeView) -> Vec<Cell> {
+        let columns = Vec::from_iter(self.keys.iter().map(|name| spellings(layout, name)));
+        move |shape| {
+            let cell = |names: &Vec<&str>| match names[0] {
+                "id" => Cell::Text(shape.name().into()),
+                "kind" => Cell::Text(shape.kind().into()),
+                name @ ("part" | "label") => shape.value(name).into(),
+                _ => {
+                    let mut cells = names.iter().map(|name| Cell::from(shape.value(name)));
+                    cells.find(|it| *it != Cell::Empty).map_or(Cell::Empty, Cell::by_its_looks)
+                }
+            };
+            columns.iter().map(cell).collect()
+        }
     }
 
     fn totals(&self, layout: &Layout, shapes: &[ShapeView]) -> BTreeMap<Vec<Cell>, Total> {
         let (fittings, mut totals) = (lacks::fittings(layout, &self.lacks), BTreeMap::new());
+        let key = self.key(layout);
         for &shape in shapes {
-            let total = totals.entry(self.key(shape)).or_insert(NOTHING);
+            let total = totals.entry(key(shape)).or_insert(NOTHING);
             total.quantity += 1;
             if shape.kind() == PIPE_KIND {
                 let add =
@@ -282,8 +298,9 @@ impl Bill {
 
     fn cuts(&self, layout: &Layout, shapes: &[ShapeView]) -> Vec<Vec<Cell>> {
         let (fittings, mut groups) = (lacks::fittings(layout, &self.lacks), BTreeMap::<_, Vec<_>>::new());
+        let key = self.key(layout);
         for &pipe in shapes.iter().filter(|shape| shape.kind() == PIPE_KIND) {
-            groups.entry(self.key(pipe)).or_default().push(pipe);
+            groups.entry(key(pipe)).or_default().push(pipe);
         }
         let id = |name: Option<&str>| name.map_or(Cell::Empty, |it| Cell::Text(it.into()));
         let mut rows = Vec::new();
@@ -306,7 +323,12 @@ impl Bill {
 impl From<Option<Value>> for Cell {
     fn from(value: Option<Value>) -> Self {
         match value {
-            Some(Value::Text(text)) if !text.trim().is_empty() => Cell::Text(text.trim().into()),
+            Some(Value::Text(ref text))
+                if let text = tidied(text)
+                    && !text.is_empty() =>
+            {
+                Cell::Text(text.into())
+            }
             Some(Value::Number(number)) => Cell::Length(number),
             Some(Value::Error) => Cell::Error,
             _ => Cell::Empty,

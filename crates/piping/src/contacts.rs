@@ -227,7 +227,7 @@ impl Plant<'_> {
     /// The number 3 and the texts `3` and `03` are one deck. The attribute's name may be in any case, as a list's heading is.
     fn deck(self, shape: u32) -> Option<String> {
         let names = self.raw().further_attrs(shape).map(|(field, _)| field.name());
-        let spellings = names.filter(|name| name.trim().eq_ignore_ascii_case(DECK));
+        let spellings = names.filter(|name| loft_layout::tidied(name).eq_ignore_ascii_case(DECK));
         spellings.filter_map(|name| Some((name, self.deck_under(shape, name)?))).max().map(|it| it.1)
     }
 
@@ -235,7 +235,7 @@ impl Plant<'_> {
         match self.raw().shown(self.raw().attr_named(shape, name)?.1) {
             Value::Number(number) => Some(format_mm(number)),
             Value::Text(text) if !text.trim().is_empty() => Some(
-                loft_layout::parse_mm(text.trim()).map_or_else(|_| text.trim().to_lowercase(), format_mm),
+                loft_layout::parse_mm(text.trim()).map_or_else(|_| loft_layout::name_key(&text), format_mm),
             ),
             _ => None,
         }

@@ -15,6 +15,7 @@ mod order;
 mod overlaps;
 mod problem;
 mod runs;
+mod twins;
 mod upgrade;
 mod values;
 

@@ -26,6 +26,8 @@ impl Plant<'_> {
         found.extend(checks.filter_map(|check| check.problem()));
         found.extend(self.raw().waiting().filter(|_| part == 0).map(|&con| self.waiting_problem(con)));
         found.retain(|problem| !self.layout.is_hidden(problem.id));
+        found.extend(if part == 0 { self.twin_names() } else { Vec::new() });
+        found.extend(self.twin_codes(slots.clone()));
         slots
             .filter(|&slot| self.layout.shape_at(slot).is_some())
             .for_each(|shape| self.find_problems_of(index, shape, &mut found));
@@ -76,14 +78,28 @@ impl Plant<'_> {
 
     fn double_problem(self, shape: u32) -> Option<Problem> {
         let shape = self.layout.shape_at(shape)?;
-        let (first, subject) = (shape.double_of()?.name().into_owned(), shape.name().into_owned());
+        let made_apart = || {
+            let namesakes = self.raw().shapes_given(shape.given_name()).filter(|&it| it != shape.slot());
+            let earlier =
+                namesakes.filter_map(|it| self.layout.shape_at(it)).filter(|it| it.id() < shape.id());
+            let equal = earlier.filter(|it| it.kind() == shape.kind() && it.values() == shape.values());
+            equal.min_by_key(|it| it.id())
+        };
+        let (first, how) =
+            (shape.double_of().map(|it| (it, "has been brought back twice"))).or_else(|| {
+                Some((
+                    made_apart()?,
+                    "has been made twice, as by one import at two sites: delete one, or take its change back",
+                ))
+            })?;
+        let (first, subject) = (first.name().into_owned(), shape.name().into_owned());
         Some(Problem {
             kind: ProblemKind::Double,
             id: shape.id(),
             by: None,
             gap: None,
             remedy: None,
-            message: format!("{first} has been brought back twice"),
+            message: format!("{first} {how}"),
             shapes: vec![subject.clone(), first],
             subject,
         })

@@ -18,7 +18,7 @@ pub enum ProblemKind {
     Error,
     /// An attribute that nobody has given a value shows as 0 or the empty text, since an equation names it.
     Unset,
-    /// Two attributes have one name, or names that look alike.
+    /// Two attributes have one name, or two names or two codes look alike.
     Twin,
     /// A width, height or bore is below zero.
     Negative,
@@ -36,7 +36,7 @@ pub enum ProblemKind {
     Order,
     /// A run passes through the shape that it leaves, and no check watches for that.
     Through,
-    /// Two people have each brought one deleted shape back, and this is the later of the two.
+    /// Two people have each brought one deleted shape back, or made equal ones under one id, and this is the later of the two.
     Double,
 }
 

@@ -448,3 +448,80 @@ fn a_value_that_a_removed_formula_has_left_is_none() {
     edit(&mut layout, 1, &[Request::Remove { constraint: "reach".into() }]);
     assert_eq!(listed(&layout), []);
 }
+
+fn with_text(name: &str, field: &str, text: &str) -> Request {
+    let values = vec![(field.into(), Value::Text(text.into()))];
+    Request::Create { shape: name.into(), kind: "box".into(), values }
+}
+
+fn twins(texts: &[(&str, &str)]) -> Vec<(String, Vec<String>)> {
+    let shapes = texts.iter().zip(1..).map(|((field, text), nth)| with_text(&format!("S{nth}"), field, text));
+    let mut layout = Layout::new();
+    edit(&mut layout, 1, &Vec::from_iter(shapes));
+    layout.problems().into_iter().map(|problem| (problem.name(), problem.shapes)).collect()
+}
+
+#[test]
+fn the_rarer_of_two_names_that_look_alike_is_one_problem_with_all_its_shapes() {
+    for (usual, odd) in [
+        ("material", "Material"),
+        ("Material", "material"),
+        ("material", "material "),
+        ("material", "mate\u{200b}rial"),
+        ("material", "material~text"),
+        ("test pressure", "test\u{a0}pressure"),
+        ("Größe", "Gro\u{308}ße"),
+    ] {
+        let found = twins(&[odd, usual, usual, odd, usual].map(|name| (name, "a")));
+        assert_eq!(found, [(format!("twin:{odd}"), vec!["S1".into(), "S4".into()])]);
+    }
+    assert_eq!(twins(&[("Part", "a")]), [("twin:Part".into(), vec!["S1".into()])]);
+    assert_eq!(twins(&[("Material", "a"), ("H", "a"), ("cote", "a"), ("côte", "a")]), []);
+
+    let mut layout = Layout::new();
+    edit(&mut layout, 1, &[with_text("A", "material", "a"), with_text("B", "Material", "a")]);
+    edit(&mut layout, 1, &[Request::Set { values: vec![("B.Material".into(), Value::Absent)] }]);
+    assert_eq!(listed(&layout), []);
+}
+
+#[test]
+fn a_code_that_only_looks_like_another_is_a_problem() {
+    for (plain, odd) in
+        [("KW-1", "KW-\u{200b}1"), ("KW 1", "KW\u{a0}1"), ("Rør é", "Rør e\u{301}"), ("KW", "KW ")]
+    {
+        for field in ["part", "system"] {
+            assert_eq!(
+                twins(&[(field, odd), (field, plain)]),
+                [(format!("twin:S1.{field}"), vec!["S1".into()])]
+            );
+            assert_eq!(twins(&[(field, odd), (field, odd), ("note", plain)]), []);
+        }
+        assert_eq!(twins(&[("label", odd), ("label", plain)]), []);
+    }
+    assert_eq!(twins(&[("part", "kw"), ("part", "KW"), ("part", "m²"), ("part", "m2")]), []);
+}
+
+#[test]
+fn equal_shapes_that_were_made_apart_under_one_id_are_a_double() {
+    let import = |x| {
+        [
+            shape("A", "box", &[0, 0, 100, 50]),
+            shape("B", "box", &[x, 0, 100, 50]),
+            define("c", "B.y = A.bottom"),
+        ]
+    };
+    for (x, doubled) in [(300, &["A", "B"][..]), (301, &["A"])] {
+        let (mut layout, mut other) = (Layout::new(), Layout::new());
+        let (first, second) = (edit(&mut layout, 1, &import(300)), edit(&mut other, 2, &import(x)));
+        for (layout, edit) in [(&mut layout, &second), (&mut other, &first)] {
+            layout.apply(edit);
+            layout.solve();
+        }
+        let problems = layout.problems();
+        assert_eq!(problems, other.problems());
+        assert_eq!(Vec::from_iter(problems.iter().map(|it| &it.shapes[1])), doubled);
+        assert!(problems.iter().all(|it| it.name().starts_with(&format!("double:{}~", it.shapes[1]))));
+        edit(&mut layout, 1, &Vec::from_iter(problems.iter().map(|it| delete(&it.subject))));
+        assert_eq!(listed(&layout), []);
+    }
+}

@@ -32,7 +32,7 @@ mod text;
 use std::fmt;
 use std::str::FromStr;
 
-use loft_layout::{Field, Layout, ShapeView};
+use loft_layout::{Field, Layout, ShapeView, name_key};
 use loft_piping::{Problem, with_their_fittings};
 use serde::{Deserialize, Serialize};
 
@@ -234,14 +234,13 @@ impl Query {
                 }
                 let stem = loft_layout::underived(name).map_or(&**name, |(stem, _)| stem);
                 let unknown = known().all(|it| it != stem).then(|| {
-                    let meant = known().filter(|it| it.eq_ignore_ascii_case(name)).min();
+                    let meant = known().filter(|it| name_key(it) == name_key(name)).min();
                     let advice =
                         meant.map(|it| format!("; did you mean {}?", quoted(it))).unwrap_or_default();
                     format!("no shape has an attribute {:.80}{advice}", quoted(name))
                 });
                 unknown.or_else(|| {
-                    let twins =
-                        layout.further_fields(|it| it != stem && it.trim().eq_ignore_ascii_case(stem));
+                    let twins = layout.further_fields(|it| it != stem && name_key(it) == name_key(stem));
                     let twin = quoted(twins.into_iter().min()?.name());
                     Some(format!(
                         "some shapes have {twin:.80}, which is not the attribute {:.80}",

@@ -268,6 +268,11 @@ impl Texts {
         i64::from(slot) + 1
     }
 
+    /// Whether any attribute may have been given a text.
+    pub fn may_hold(&self, text: &str) -> bool {
+        self.arena.find(text).next().is_some()
+    }
+
     /// Makes room for more strings.
     pub fn reserve(&mut self, more: usize) {
         self.arena.index.reserve(more, |&slot| hash_of(text_at(&self.arena.pages, slot)));

@@ -96,7 +96,9 @@ impl Wrong {
             None => (problem.message.clone(), None),
         };
         let mend = if let Some(Remedy::Mend(freeze)) = &problem.remedy { Some(freeze.clone()) } else { None };
-        let double = (problem.kind == ProblemKind::Double).then(|| problem.subject.clone());
+        let is_of_one_line = || layout.shape(&problem.subject).is_some_and(|it| it.double_of().is_some());
+        let double =
+            (problem.kind == ProblemKind::Double && is_of_one_line()).then(|| problem.subject.clone());
         Self {
             name: problem.name(),
             title,

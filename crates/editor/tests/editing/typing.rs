@@ -126,6 +126,17 @@ fn a_name_in_another_case_is_the_attribute_that_exists_and_values_are_trimmed() 
 }
 
 #[test]
+fn a_pasted_name_or_code_loses_its_hidden_marks_and_a_label_does_not() {
+    let mut desk = Desk::boxes(&[(0, 0), (300, 0)], &[]);
+    assert!(
+        add(&mut desk, "A", "Ro\u{308}hre", "Cu\u{200b}Ni") && add(&mut desk, "B", "röh\u{ad}re", "CuNi")
+    );
+    assert!(desk.set("A", "part", "KW\u{a0}1") && desk.set("A", "label", "50\u{a0}mm"));
+    let texts = ["A.'Röhre'", "B.'Röhre'", "A.part", "A.label"].map(|it| desk.text(it));
+    assert_eq!(texts, ["CuNi", "CuNi", "KW 1", "50\u{a0}mm"]);
+}
+
+#[test]
 fn a_number_can_become_a_code() {
     let mut desk = Desk::boxes(&[(0, 0)], &[]);
     assert!(add(&mut desk, "A", "material", "316"));

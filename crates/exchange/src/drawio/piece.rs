@@ -156,7 +156,7 @@ pub fn resolve_data(
 ) {
     for at in (0..piece.values.len()).rev() {
         let (name, Value::Text(text)) = &piece.values[at] else { continue };
-        let typed = met.entry(name.to_lowercase()).or_insert_with(|| Typed::named(layout, name));
+        let typed = met.entry(loft_layout::name_key(name)).or_insert_with(|| Typed::named(layout, name));
         let value = typed.value_in_file(None, text, read_length(text, '.').ok());
         let fits = match Field::named(&typed.name, true) {
             Field::Bore => piece.kind == "pipe" && matches!(value, Value::Number(1..)),

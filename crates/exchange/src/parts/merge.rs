@@ -8,7 +8,7 @@ use std::collections::hash_map::Entry;
 
 use loft_formats::FormatError;
 use loft_layout::raw::PIPE_KIND;
-use loft_layout::{Layout, Request, ShapeView, Value, attribute_name, format_mm};
+use loft_layout::{Layout, Request, ShapeView, Value, attribute_name, format_mm, name_key};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::bores::{is_none, no_length};
@@ -206,7 +206,7 @@ impl Row {
 
     /// Whether one of its values is the name of an attribute.
     fn is_of_headings(&self, is_further: impl Fn(&str) -> bool) -> bool {
-        let is_heading = |text: &str| is_heading_of_field(text) || is_further(&text.to_lowercase());
+        let is_heading = |text: &str| is_heading_of_field(text) || is_further(&name_key(text));
         self.stamp.is_none() && self.cells.iter().any(|cell| is_heading(&as_text(Some(&cell.value))))
     }
 
@@ -242,7 +242,7 @@ impl PartList {
         self.read_further(layout, report)?;
         let (mut claims, mut given, mut knows_some) = (Vec::new(), FxHashMap::default(), false);
         let (mut kept, mut last_line, mut may_be_other_table) = (Vec::new(), None, false);
-        let attributes = FxHashSet::from_iter(layout.further_names().map(str::to_lowercase));
+        let attributes = FxHashSet::from_iter(layout.further_names().map(name_key));
         let mut chosen = &take.0 | &leave.0;
         for row in &self.rows {
             row.cells

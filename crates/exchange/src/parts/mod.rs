@@ -156,7 +156,8 @@ fn read_row(
             _ if text.len() > MAX_TEXT_BYTES => {
                 return Err(format!("the {field} is longer than the limit of {MAX_TEXT_BYTES} bytes"));
             }
-            _ => (Value::Text(text.replace("\r\n", "\n")), false),
+            _ if field == "label" => (Value::Text(text.replace("\r\n", "\n")), false),
+            _ => (Value::Text(loft_layout::tidied(text).replace("\r\n", "\n")), false),
         };
         cells.push(Cell {
             field: name.clone(),

@@ -86,6 +86,16 @@ fn a_word_in_place_of_a_number_is_offered_and_a_number_that_an_equation_reads_st
 }
 
 #[test]
+fn a_heading_or_a_code_with_hidden_marks_is_read_as_it_looks() {
+    let (mut layout, _) = open("plant.jsonl", r#"{"shape":"V1","kind":"valve","Größe a":"1"}"#);
+    let list = "id,part,gro\u{308}ße\u{a0}a\nV1,KW\u{a0}\u{200b}1,Gro\u{308}ß\n";
+    for updated in [2, 0] {
+        assert_eq!(import(&mut layout, "parts.csv", list).unwrap().updated, Some(updated));
+    }
+    assert_eq!(["V1.part", "V1.'Größe a'"].map(|it| text(&layout, it)), ["KW 1", "Größ"]);
+}
+
+#[test]
 fn thousands_marks_in_a_column_of_numbers_make_no_text() {
     for list in ["id,weight\nV1,\"1,200.5\"\n", "id;weight\nV1;1 200,5\n"] {
         let (mut layout, _) = open("plant.jsonl", r#"{"shape":"V1","kind":"valve","weight":7}"#);

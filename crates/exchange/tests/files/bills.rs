@@ -133,6 +133,26 @@ fn a_shape_whose_place_is_an_error_is_in_the_bill_of_every_region_and_that_is_sa
 }
 
 #[test]
+fn names_and_codes_that_look_alike_share_a_column_and_a_row() {
+    let file = r#"
+{"shape":"A","kind":"valve","part":"Kü 1","material":"CuNi"}
+{"shape":"B","kind":"valve","part":"Ku\u0308\u00a01","Material":"Cu\u200bNi"}
+{"shape":"C","kind":"valve","part":"\ufeffKü 1","material ":"CuNi"}
+{"shape":"D","kind":"valve","part":"kü 1","material":"steel"}"#;
+    let (layout, _) = open("alike.jsonl", file);
+    for by in ["material", "Material", "MATERIAL"] {
+        assert_eq!(
+            rows(&live(&layout), None, None, &format!("{by},Part"), Listing::Totals),
+            [
+                &format!("\u{feff}{by},part,kind,bore,quantity,length_mm"),
+                "CuNi,Kü 1,valve,,3,",
+                "steel,kü 1,valve,,1,"
+            ]
+        );
+    }
+}
+
+#[test]
 fn a_length_that_cannot_be_known_is_no_number() {
     let (layout, _) = open("spool.jsonl", SPOOL.replace("-500", "null"));
     let (bill, mut file) = (Bill::new(None, "", Listing::Totals, true).unwrap(), Vec::new());
