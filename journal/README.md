@@ -142,6 +142,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Presence: differences from state, on its own socket](presence.md)
 - [Piping that cannot break in silence](piping-that-cannot-break-in-silence.md)
 - [Open ends, by the present state](open-ends-by-the-present-state.md)
+- [A seat is one distance](a-seat-is-one-distance.md)
 - [One query for every interface](one-query.md)
 - [A release while edits flow](a-release-while-edits-flow.md)
 - [Importing drawings](importing-drawings.md)

@@ -25,7 +25,7 @@ A stretch such as `A.w = B.x - A.x` has no mirror image, because `A.w` cancels o
 ## Coming back exactly
 
 - A definition computes its follower, which would change what leads. The edit ends by writing the old sources again.
-- `dx` becomes `dy`, and `facing` appears. Both are taken away again when they have nothing to say. So a `facing` that only stated the default is gone after a round.
+- A label's `dx` becomes `dy`, and a pump's `facing` appears. Both are taken away again when they have nothing to say. A fitting has since been given [a seat](a-seat-is-one-distance.md) that no turn touches, and always states its facing.
 - The corner shifts by half the difference of the sides, rounded towards zero, so that two turns cancel.
 - A half micrometre always rounds up, so a follower can be 0.001 mm off in a mirror, which would move the next pivot. The editor remembers the exact bounds for its next turn.
 

@@ -8,14 +8,14 @@
 
 use std::cell::LazyCell;
 
-use loft_layout::{ConstraintView, Id, MAX_LENGTH, Request, ShapeView, attribute_name};
-use loft_piping::{Line, SEAT, ShapePiping};
+use loft_layout::{AttributeView, ConstraintView, Id, MAX_LENGTH, Request, ShapeView, attribute_name};
+use loft_piping::{Line, OFFSETS, SEAT, ShapePiping};
 use rustc_hash::FxHashSet;
 
 use crate::facing::writing_down_guesses;
 use crate::figure::{Figure, Symbol, number, term};
 use crate::geometry::{AXES, Axis, Rect};
-use crate::gesture::{OFFSETS, Room};
+use crate::gesture::Room;
 use crate::rules::Rule;
 use crate::ties::{Tie, trial_of};
 use crate::{Editor, Host};
@@ -104,12 +104,13 @@ fn holding(fitting: ShapeView, axis: Axis) -> Option<(ConstraintView, ShapeView)
 pub fn ties_replacing(fitting: ShapeView, pipe: ShapeView, bounds: Rect, formula: Rule) -> Vec<Tie> {
     let mut ties = ties(&fitting.name(), pipe, bounds, formula);
     for (tie, axis) in ties.iter_mut().zip(AXES) {
-        let Some((old, _)) = holding(fitting, axis).filter(|it| it.1.id() == pipe.id()) else { continue };
-        let offset = OFFSETS[axis as usize];
-        let is_reading = |tie: &ConstraintView| tie.terms().any(|it| Some(it) == fitting.attribute(offset));
-        let is_spare = is_reading(&old) && fitting.constraints().filter(is_reading).count() == 1;
-        tie.clears = is_spare.then(|| term(fitting, offset));
-        tie.replaces = Some(old.name().into());
+        let old = holding(fitting, axis).filter(|it| it.1.id() == pipe.id()).map(|it| it.0);
+        let is_spare = |offset: &AttributeView| {
+            let mut readers = fitting.constraints().filter(|tie| tie.terms().any(|it| it == *offset));
+            readers.all(|it| Some(it.id()) == old.as_ref().map(ConstraintView::id))
+        };
+        tie.clears = fitting.attribute(OFFSETS[axis as usize]).filter(is_spare).map(|it| it.name());
+        tie.replaces = old.map(|it| it.name().into());
     }
     let is_outdated =
         |rule: &str| matches!(Rule::of(rule), Some((Rule::BodyOn | Rule::CentreOn | Rule::Apart, _)));

@@ -32,7 +32,7 @@ pub struct Tie {
     pub retires: Vec<String>,
     /// The id of the constraint that it takes the place of.
     pub replaces: Option<String>,
-    /// An offset that only that constraint reads.
+    /// An offset that nothing will read once that has gone.
     pub clears: Option<String>,
 }
 

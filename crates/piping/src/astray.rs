@@ -10,7 +10,7 @@ use loft_solver::{Attr, Con, in_range};
 use crate::contacts::EXACTLY;
 use crate::geometry::{Line, Point, distance};
 use crate::joints::Part;
-use crate::{Plant, Problem, ProblemKind, Remedy};
+use crate::{OFFSETS, Plant, Problem, ProblemKind, Remedy};
 
 /// The fields of a pipe's start and end, by axis.
 pub(crate) static ENDS: [[Field; 2]; 2] = [[Field::X1, Field::Y1], [Field::X2, Field::Y2]];
@@ -127,6 +127,16 @@ impl<'a> Plant<'a> {
             self.closest(middle, pipes.iter().map(|&(pipe, (nearest, _), _)| (pipe, nearest)))?;
         let (kind, subject) = (ProblemKind::Fitting, self.raw().shape_name(fitting).into());
         Some(Astray { kind, subject, shapes: [fitting, pipe], gap: [middle, nearest] })
+    }
+
+    /// An offset that a seated fitting has and nothing reads. An old editor or script has meant to move the fitting by it.
+    pub(crate) fn unread_offset(self, fitting: u32) -> Option<Problem> {
+        let pipe = is_fitting(self.raw().kind(fitting)).then(|| self.pipe_seating(fitting))??;
+        let mut offsets = OFFSETS.iter().filter_map(|name| self.raw().attr_named(fitting, name));
+        let (field, _) = offsets.find(|it| !it.0.is_text() && self.solver().constraints_at(it.1).next().is_none())?;
+        let (own, field) = (self.raw().shape_name(fitting), field.name());
+        let message = format!("{own} has been given a {field}, which no longer places it: move it, and empty that");
+        Some(self.between(ProblemKind::Fitting, &[fitting, pipe], self.spot(Part::fitting(fitting)), message))
     }
 
     /// Of some pipes, each with its nearest place to a point, the nearest and then the oldest.

@@ -46,6 +46,9 @@ pub const RANKS: [&str; 3] = ["start_rank", "end_rank", "sits_rank"];
 /// How far a fitting's middle is from the start of its pipe, or if it is negative, from the end.
 pub const SEAT: &str = "sits_at";
 
+/// The numbers through which a shape rides at an offset from another, as fittings did before 0.6.0.
+pub const OFFSETS: [&str; 2] = ["dx", "dy"];
+
 /// A solved layout, read as pipes and fittings.
 #[derive(Clone, Copy)]
 struct Plant<'a> {

@@ -137,6 +137,9 @@ impl Plant<'_> {
         found.extend(self.flatness(shape));
         found.extend(self.slope_problems(shape));
         found.extend(self.parts_of(shape).filter_map(|part| self.problem_at(part)));
+        // It has the name of the problem of a fitting that is off its pipe.
+        let is_new = |new: &Problem| found.last().is_none_or(|it| it.order() != new.order());
+        found.extend(self.unread_offset(shape).filter(is_new));
         self.find_overlaps(index, shape, found);
         found.extend(self.passages(shape));
         found.extend(self.disorder(shape));

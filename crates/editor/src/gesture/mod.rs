@@ -16,7 +16,7 @@ use loft_layout::{AttributeView, Field, Id, Layout, Placed, Request, ShapeView, 
 use serde::Serialize;
 
 pub use self::mend::{clearing_declarations, unwatching};
-pub use self::offset::{OFFSETS, Room, offset_of};
+pub use self::offset::{Room, offset_of};
 pub use self::ports::{Port, attachment, is_tied};
 pub use self::resize::Handle;
 use self::resize::Resize;

@@ -7,9 +7,6 @@ use crate::geometry::{Axis, MM};
 use crate::rules::Rule;
 use crate::seat::Track;
 
-/// The attributes through which a shape rides at an offset from another.
-pub const OFFSETS: [&str; 2] = ["dx", "dy"];
-
 /// The least and the greatest distance that something can be moved.
 pub type Room = [i64; 2];
 

@@ -1,11 +1,11 @@
 //! What a turn or a mirroring does to places, fields and symbols.
 
 use loft_layout::Successor;
+use loft_piping::OFFSETS;
 use serde::Deserialize;
 
 use crate::figure::{Figure, Symbol};
 use crate::geometry::{AXES, Axis, Point, Rect};
-use crate::gesture::OFFSETS;
 use crate::pose::Pose;
 
 /// A way to turn or mirror.

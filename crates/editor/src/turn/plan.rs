@@ -9,6 +9,7 @@ use loft_layout::{
     ConstraintView, Id, Layout, Request, ShapeView, Successor, Value, attribute_name, attributes_in,
     split_attribute,
 };
+use loft_piping::OFFSETS;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::facing::facing_writes;
@@ -16,7 +17,6 @@ use super::halves::rounding_down;
 use super::motion::{SIZES, Turn};
 use crate::figure::{Figure, Symbol, axis_of, term};
 use crate::geometry::Rect;
-use crate::gesture::OFFSETS;
 use crate::history::definition_of;
 use crate::rules::Rule;
 use crate::seat::Seat;

@@ -182,3 +182,11 @@ fn two_that_were_given_one_rank_are_told_apart_before_they_cross() {
     desk.drag(&["C"], [-1000.0, 0.0]);
     assert_eq!(desk.disorders(), [format!("order:{main}")]);
 }
+
+#[test]
+#[should_panic(expected = "in silence")]
+fn a_script_is_watched_on_piping_that_has_no_ranks() {
+    let mut desk = two_pipes(&[&OLD_VALVE[..], &OLD_BRANCH].concat());
+    desk.edit(json!({"op": "set", "values": {"P.x2": 2000}}));
+    assert!(!desk.wrongs().is_empty(), "the valve has passed the branch in silence");
+}

@@ -197,3 +197,29 @@ fn two_people_who_each_renew_one_seat_agree_or_are_shown_a_problem() {
         }
     }
 }
+
+#[test]
+fn a_drag_that_an_earlier_release_made_unseen_is_listed_once_its_seat_has_been_renewed() {
+    let mut ana = two_pipes(&OLD_VALVE);
+    let mut ben = ana.colleague();
+    ben.turn_pipe("mirror-across");
+    ana.host.now_us += 1_000_000;
+    ana.edit(json!({"op": "set", "values": {"V.dx": 100}}));
+    ana.exchange(&mut ben);
+    assert_eq!(ana.wrongs(), ["V has been given a dx, which no longer places it: move it, and empty that"]);
+    assert!(ana.set("V", "dx", ""));
+    assert_eq!(ana.wrongs(), NOTHING);
+}
+
+#[test]
+#[should_panic(expected = "against the flow")]
+fn a_check_valve_that_comes_back_after_a_colleagues_mirror_faces_as_it_did_along_its_pipe() {
+    let (mut ana, valve, mut ben) = seated(true);
+    assert!(ana.set(&valve, "valve_type", "check"));
+    ana.run("delete");
+    ana.exchange(&mut ben);
+    ben.turn_pipe("mirror-across");
+    ana.exchange(&mut ben);
+    ana.run("undo");
+    assert!(ana.text(&format!("{valve}.facing")) == "left" || !ana.wrongs().is_empty(), "against the flow");
+}
