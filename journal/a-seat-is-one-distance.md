@@ -4,7 +4,7 @@
 
 A fitting rode at an offset from its pipe's middle, along a world axis: `dx` on a level pipe and `dy` on an upright one, with a second tie to keep it on the centre line and a third form of that for slopes.
 So every turn, mirror and slope had to rewrite it, and whatever was made without seeing that rewrite was wrong: a drag wrote a `dx` that nothing read, and an undo brought back a level tie onto a slope. Riding on the middle also slid a valve through a tee whenever the far tank moved.
-Three releases patched single cases. [The faults](bugs/five-faults-of-fittings.md) kept coming in pairs of features, which is the sign of a wrong model.
+Single cases had been patched many times. [The faults](bugs/five-faults-of-fittings.md) kept coming in pairs of features, which is the sign of a wrong model.
 
 ## What a seat is measured from
 

@@ -133,9 +133,11 @@ impl<'a> Plant<'a> {
     pub(crate) fn unread_offset(self, fitting: u32) -> Option<Problem> {
         let pipe = is_fitting(self.raw().kind(fitting)).then(|| self.pipe_seating(fitting))??;
         let mut offsets = OFFSETS.iter().filter_map(|name| self.raw().attr_named(fitting, name));
-        let (field, _) = offsets.find(|it| !it.0.is_text() && self.solver().constraints_at(it.1).next().is_none())?;
+        let (field, _) =
+            offsets.find(|it| !it.0.is_text() && self.solver().constraints_at(it.1).next().is_none())?;
         let (own, field) = (self.raw().shape_name(fitting), field.name());
-        let message = format!("{own} has been given a {field}, which no longer places it: move it, and empty that");
+        let message =
+            format!("{own} has been given a {field}, which no longer places it: move it, and empty that");
         Some(self.between(ProblemKind::Fitting, &[fitting, pipe], self.spot(Part::fitting(fitting)), message))
     }
 
