@@ -125,6 +125,13 @@ pub enum Sighting {
 }
 
 impl History {
+    /// Lists changes, and counts the items of a vector that the list may lack. A peer's segment can come at any moment, so
+    /// they are counted first.
+    pub fn ask_within(&self, question: &Question, visible: &loft_wire::Vector) -> io::Result<(Answer, u64)> {
+        let missing = self.missing(visible).count();
+        Ok((self.ask(question)?, missing))
+    }
+
     /// Lists changes.
     pub fn ask(&self, question: &Question) -> io::Result<Answer> {
         let mut state = self.lock();

@@ -321,6 +321,23 @@ fn fill(history: &History, peer: &History, vector: &Vector) {
 }
 
 #[test]
+fn an_answer_from_before_a_gap_was_filled_is_not_called_whole() {
+    let past = Past::of_drags(30);
+    let (_folder, peer) = recorded(&past.items, ROOMY);
+    let whole = peer.ask(&about("S3")).unwrap();
+    for _ in 0..40 {
+        let (_folder, history) = recorded(&past.items[..300], ROOMY);
+        std::thread::scope(|scope| {
+            let filling = scope.spawn(|| fill(&history, &peer, &past.vector));
+            while !filling.is_finished() {
+                let (answer, missing) = history.ask_within(&about("S3"), &past.vector).unwrap();
+                assert!(missing > 0 || answer == whole, "it lacks changes, and does not say so");
+            }
+        });
+    }
+}
+
+#[test]
 fn a_gap_is_known_exactly_and_is_filled_from_a_peer() {
     let past = Past::of_drags(100);
     let (_folder, peer) = recorded(&past.items, 1 << 19);

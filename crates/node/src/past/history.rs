@@ -104,7 +104,7 @@ async fn history(mut call: Call, State(node): State<Arc<Node>>) -> Result<Json, 
         for follower in now.iter_mut().flat_map(|it| &mut it.followers) {
             follower.sighting = stores.history.sighting_of(follower.written, &follower.ties)?;
         }
-        stores.history.ask(&question).map(|answer| (now, answer, stores.history.missing(&visible).count()))
+        stores.history.ask_within(&question, &visible).map(|(answer, missing)| (now, answer, missing))
     });
     let (now, answer, missing) = asked.await.map_err(disk_problem)?;
     let stamper = Stamper::of(&node);
