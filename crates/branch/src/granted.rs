@@ -2,7 +2,7 @@
 //! they would override.
 
 use loft_authoring::Refitter;
-use loft_difference::{Change, attribute_of, in_words, value_of};
+use loft_difference::{Change, attribute_of, in_words, value_by_name, value_of};
 use loft_layout::{Field, Id, Layout, Piece, Priority, ShapeView, Value};
 use rustc_hash::FxHashMap;
 
@@ -76,10 +76,14 @@ impl<'a> Granted<'a> {
     }
 
     fn work_on_value(&self, shape: ShapeView, field: &Field) -> Option<String> {
-        if let Some(Some(was)) = self.values.get(&(line_of(shape), field)) {
-            let now = value_of(shape, field);
-            return (now != *was)
-                .then(|| format!("has since been changed from {} to {}", in_words(was), in_words(&now)));
+        let found = |field: &Field| self.values.get(&(line_of(shape), field)).and_then(|&it| it.clone());
+        if let Some(was) = found(field) {
+            return (value_of(shape, field) != was).then(|| {
+                let as_rival = field.rival().filter(|_| was == Value::Absent).and_then(|it| found(&it));
+                let [was, now] =
+                    [as_rival.unwrap_or(was), value_by_name(shape, field)].map(|it| in_words(&it));
+                format!("has since been changed from {was} to {now}")
+            });
         }
         let attribute = attribute_of(shape, field)?;
         let is_set = attribute.shows_its_write() && self.is_news(attribute.written());

@@ -8,7 +8,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::change::{deeds, ties_only_in};
 use crate::plan::tie_in_words;
-use crate::{Aim, Change, Deed, Did, Doubt, Plan, Question, Trial, attribute_of, in_words, shows, value_of};
+use crate::{
+    Aim, Change, Deed, Did, Doubt, Plan, Question, Trial, attribute_of, in_words, shows, value_by_name,
+};
 
 /// What an edit is meant to do, and what its maker took for granted.
 #[derive(Clone, Copy)]
@@ -110,10 +112,16 @@ impl Hearing<'_> {
         };
         for deed in deeds.iter().filter(|it| it.did == Did::Alter) {
             let Some(shape) = now.shape_by(deed.handle) else { continue };
+            let Some(result) = after.shape_by(deed.handle) else { continue };
+            // A change of type is to two fields, and gets one question.
+            let mut clashes = FxHashSet::default();
             for (field, [was, is]) in &deed.values {
                 let work = kept.remove(&(shape.id(), field)).cloned();
                 if let Some(work) = work.or_else(|| (base.work_since)(&Change::Value(shape, field))) {
-                    ask(Doubt::Changed, shape, field, format!("{work}, and would become {}", in_words(is)));
+                    let becomes = in_words(&value_by_name(result, field));
+                    if clashes.insert((field.name(), becomes.clone())) {
+                        ask(Doubt::Changed, shape, field, format!("{work}, and would become {becomes}"));
+                    }
                     continue;
                 }
                 let is_meant = base.may_ripple
@@ -156,7 +164,7 @@ fn keeps_its_formula(old: AttributeView, after: &Layout) -> bool {
 
 fn miss(after: &Layout, Aim { shape, field, to, .. }: &Aim) -> Option<Question> {
     let shape = after.shape_by(shape.1).filter(|&it| !shows(it, field, to))?;
-    let (found, wanted) = (in_words(&value_of(shape, field)), in_words(to));
+    let (found, wanted) = (in_words(&value_by_name(shape, field)), in_words(to));
     Some(match attribute_of(shape, field).and_then(|it| it.held_by()).or(shape.freeze()) {
         Some(freeze) => {
             let name = attribute_name(&shape.name(), field.name());

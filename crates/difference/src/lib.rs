@@ -83,6 +83,14 @@ pub fn value_of(shape: ShapeView, field: &Field) -> Value {
     attribute_of(shape, field).filter(shows).map_or(Value::Absent, |it| it.value())
 }
 
+/// What its name shows, which may be of the other type.
+pub fn value_by_name(shape: ShapeView, field: &Field) -> Value {
+    match (value_of(shape, field), field.rival()) {
+        (Value::Absent, Some(rival)) => value_of(shape, &rival),
+        (value, _) => value,
+    }
+}
+
 /// Whether it has a value. One that has been taken away is empty while a constraint or a check names it.
 fn shows(shape: ShapeView, field: &Field, wanted: &Value) -> bool {
     let (value, raw) = (value_of(shape, field), shape.layout().raw());

@@ -441,3 +441,25 @@ fn a_branch_changes_a_type_and_asks_if_the_live_value_has_changed_since() {
         }
     }
 }
+
+#[test]
+fn a_clash_across_a_change_of_type_is_one_question_with_the_values_that_show() {
+    let set = |value: &str| format!(r#"{{"op":"set","values":{{"C.steel":{value}}}}}"#);
+    for (first, live, branch) in [("316", "304", r#""316L""#), ("316", r#""316L""#, "304")] {
+        let mut desk = Desk::new();
+        desk.colleague(&set(first));
+        desk.step(&set(branch));
+        desk.colleague(&set(live));
+        let question =
+            format!("C.steel has since been changed from {first} to {live}, and would become {branch}");
+        assert_eq!(desk.questions(), [question]);
+    }
+    let mut desk = Desk::new();
+    desk.colleague(&set("316"));
+    desk.step(&set(r#""304L""#));
+    desk.colleague(&set(r#""316L""#));
+    assert_eq!(
+        desk.questions(),
+        [r#"C.steel has since been changed from 316 to "316L", and would become "304L""#]
+    );
+}
