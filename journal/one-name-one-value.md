@@ -37,11 +37,12 @@ They give a few shapes numbers, texts, errors and emptyings under two names, one
 | Oust only a rival that shows a value | A lost number stayed in its author's inbox after she had written a text, since the record goes by field | The rival is always written. Everything that goes by a field's last write then holds for the name, and settlement needed no second key |
 | An emptying writes both cells alike | Its loss was told twice | Of two writes of one edit that give no value, the later outranks the other |
 | A keep counts as its cell's value, and an equation protects a cell from a later emptying | Removing a constraint then hid a colleague's write, unnamed, for a false notice | Only writes and pins order rivals. A keep only spares a cell from an older emptying |
+| Whether a write shows may depend on keeps and on what names its rival, and a pin on one rival is enough | Seeds 895 and 434 of 1,500. A write ceased to show with no change that a cut looks at, and freezing a neighbour swapped two names | Lost work goes by writes alone, and pins decide only where both have one. Both seeds are kept |
 | A text for a locked number becomes an ousting that never shows | It would show as an error if the lock or the freeze had gone meanwhile | It is left out, and listed as `held` |
 | A shelved edit keeps its ousting, as an emptying | Where the ousting came second, it emptied the new text | It is dropped there. A branch's own step keeps it, as what the step replaced |
 | The activity needs only values | Two cells that swapped names and kept their values were in no feed | It compares the names too |
 
-They also showed an older fault: a change that emptied an attribute and then deleted its shape was taken back without the attribute.
+They also showed an older fault: a change that emptied an attribute and then deleted its shape was taken back without the attribute. Another is still open: a lost emptying is recorded, and restored, as 0. Its fix needs a way to say "absent" in a JSON `set`, which the inbox's `restore` is.
 
 ## Cost
 

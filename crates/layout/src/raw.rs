@@ -138,6 +138,8 @@ impl<'a> Raw<'a> {
         fn rival_of(shape: u32, field: &Field) -> Option<(&'a Field, Attr)> = rival_of;
         /// That, if it has taken the name from this one.
         fn outranking(attr: Attr) -> Option<Attr> = outranking;
+        /// Whether its pin, or else its write, takes it away.
+        fn is_emptied(attr: Attr) -> bool = is_emptied;
         /// The time from which a name has [one value](crate::Op::OneValue).
         fn one_value_us() -> Option<u64> = one_value_us;
         /// Whether an edit that is made here may change an attribute's type.

@@ -78,19 +78,29 @@ impl Layout {
     #[cold]
     fn outranks(&self, rival: Attr, attr: Attr, since_us: u64) -> bool {
         let [theirs, own] = [rival, attr].map(|it| (self.edit_of(it), self.wish_of(it)));
-        let [is_rival_pinned, is_pinned] = [rival, attr].map(|it| self.solver.pin(it).is_some());
-        let kept = || self.attribute_view(attr).kept().unwrap_or_default();
         match theirs.1 {
             _ if theirs.0.max(own.0).time() < since_us => false,
             // What is written to a frozen shape changes nothing that shows.
-            _ if is_rival_pinned || is_pinned => (theirs.1, is_rival_pinned) > (own.1, is_pinned),
-            // An emptying does not hide what a formula has left there since.
-            Wish::Nothing if kept() > theirs.0 => false,
+            _ if [rival, attr].iter().all(|&it| self.solver.pin(it).is_some()) => theirs.1 > own.1,
             Wish::Nothing | Wish::Error if theirs == own => {
                 self.solver.written(rival).1 > self.solver.written(attr).1
             }
             _ => theirs > own,
         }
+    }
+
+    /// Whether its rival hides it, unless an equation names it. A pin shows, and so does what a formula has left since an emptying.
+    #[inline]
+    pub(crate) fn is_eclipsed(&self, attr: Attr) -> bool {
+        self.outranking(attr).is_some_and(|rival| {
+            let is_left = |kept| self.is_emptied(rival) && kept > self.edit_of(rival);
+            let is_kept = || self.attribute_view(attr).kept().is_some_and(is_left);
+            self.solver.pin(attr).map_or_else(|| !is_kept(), |pin| pin.value == ABSENT)
+        })
+    }
+
+    pub(crate) fn is_emptied(&self, attr: Attr) -> bool {
+        self.wish_of(attr) == Wish::Nothing
     }
 
     /// The edit that wrote it last, which has no time if none has.

@@ -117,9 +117,7 @@ impl Layout {
                 && self.solver.pin(attr).map_or_else(has_no_value, |pin| pin.value == ABSENT)
                 && self.solver.column(attr).is_some()
         };
-        let is_outranked =
-            || self.outranking(attr).is_some() && self.solver.pin(attr).is_none_or(|pin| pin.value == ABSENT);
-        (is_empty() || is_outranked()) && !self.is_named_openly(attr)
+        (is_empty() || self.is_eclipsed(attr)) && !self.is_named_openly(attr)
     }
 
     /// As [`is_named`](Self::is_named), leaving out what a hidden import says of an older shape and is not in force.

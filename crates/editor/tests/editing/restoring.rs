@@ -143,6 +143,19 @@ fn of_a_number_and_a_text_with_one_name_the_later_shows_and_the_other_is_lost_wo
 }
 
 #[test]
+#[should_panic(expected = "a lost emptying comes back as a value")]
+fn a_lost_emptying_is_restored_as_an_emptying() {
+    let (mut ana, mut ben) = pair(&[]);
+    ana.edit(json!({"op": "set", "values": {"A.dn": 50}}));
+    ana.exchange(&mut ben);
+    assert!(ana.set("A", "dn", "") && ben.set("A", "dn", "65"));
+    ana.exchange(&mut ben);
+    let losses = ana.losses();
+    assert_eq!((losses.len(), ana.bring_back(&losses)), (1, Vec::new()));
+    assert_eq!(ana.host.layout.get("A.dn"), None, "a lost emptying comes back as a value");
+}
+
+#[test]
 fn a_constraint_whose_id_is_taken_does_not_take_that_of_another_which_comes_back() {
     let (mut ana, mut ben) = pair(&[]);
     assert!(ana.set("B", "label", "Inlet"));

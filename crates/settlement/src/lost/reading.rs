@@ -11,8 +11,8 @@ use super::{Entry, Shape, Thing, Work};
 
 pub(super) fn shows(layout: &Layout, shape: Id, field: &Field, value: &Value) -> bool {
     let (raw, attr) = (layout.raw(), layout.raw().attr_of(shape, field));
-    attr.is_some_and(|attr| match raw.outranking(attr) {
-        Some(rival) => raw.is_absent(rival) && value.or_empty(field) == Value::empty(field),
+    attr.is_some_and(|attr| match raw.outranking(attr).filter(|_| raw.solver().pin(attr).is_none()) {
+        Some(rival) => raw.is_emptied(rival) && value.or_empty(field) == Value::empty(field),
         None => raw.shown(attr) == value.or_empty(field),
     })
 }

@@ -36,7 +36,7 @@ fn steel_of(layout: &Layout, shape: Id) -> Option<Value> {
 #[test]
 fn a_name_shows_its_last_write_of_either_type_in_every_order_and_the_loser_is_told() {
     let (mut lost_to_other_type, mut derived) = (0, 0);
-    for seed in seeds(400) {
+    for seed in seeds(400).chain([895]) {
         let (run, _) = converge(seed, Mix::Types);
         let ((edits, rulings), layout) = (run.edits_and_rulings(), run.trailing.layout());
         assert_eq!(observe(layout), replay(&edits, &rulings));
@@ -74,7 +74,7 @@ fn a_name_shows_its_last_write_of_either_type_in_every_order_and_the_loser_is_to
 #[test]
 fn freezes_hold_names_of_either_type() {
     let mut frozen = 0;
-    for seed in seeds(300) {
+    for seed in seeds(300).chain([434]) {
         let (run, _) = converge(seed, Mix::TypesAndFreezes);
         let ((edits, rulings), layout) = (run.edits_and_rulings(), run.trailing.layout());
         assert_eq!(observe(layout), replay(&edits, &rulings));
