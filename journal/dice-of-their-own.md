@@ -17,7 +17,7 @@ Changing `COMPANY_US` from 3,000 to 2,900 made two of the seven pass, and so tur
 
 ## Known issues
 
-A `Violation` has a kind. While a kind is a listed known issue, one or two of a test's seeds may meet it. Nothing else may fail, and convergence and durability never. A ceiling can hide a small rise, so each row of `TOLERATED` goes with its bug. The last has gone, and the kinds with it.
+For a while a `Violation` had a kind, and one or two of a test's seeds could meet each of six that were listed known issues. Convergence and durability never could. A ceiling can hide a small rise, so each went with its bug, and the table with the last. No seed may fail now. The last has gone, and the kinds with it.
 The search for a planted fault now wants a seed that fails with it and passes without. Before, it took the first that failed, and failed itself if that one had met a known issue.
 
 ## The seeds that were pinned
