@@ -197,6 +197,30 @@ fn two_freezes_of_a_deleted_shape_are_accepted_only_if_they_agree_on_it() {
     }
 }
 
+/// A known issue. A mending's ties among pinned values are not barred, whichever freeze has pinned those.
+#[test]
+#[should_panic(expected = "the stale mending has moved it")]
+fn a_mending_of_a_freeze_that_was_thawed_moves_nothing_in_the_next() {
+    let ([ann, cy], mut layout) = ([1, 3].map(Writer::from_random), Layout::new());
+    layout
+        .author(ann, 1, &Request::Batch(vec![create("A"), create("B"), define("c", "B.w := A.x")]))
+        .unwrap();
+    judge(&mut layout);
+    freeze_all_and_lose_a(&mut layout);
+    let mending = layout.clone().author(cy, 5, &Request::Mend { freeze: "aft".into() }).unwrap().edit;
+    let widen = Request::Set { values: vec![("B.w".into(), Value::Number(5_000))] };
+    for request in [Request::Thaw { freeze: "aft".into() }, widen, freeze("fore", "B")] {
+        layout.author(ann, 6, &request).unwrap();
+        judge(&mut layout);
+    }
+    layout.apply(&mending);
+    layout.solve();
+    let (pending, breaches) = (layout.get("B.w"), layout.freeze("fore").unwrap().breaches().len());
+    judge(&mut layout);
+    assert_eq!(layout.get("B.w"), Some(Value::Number(5_000)));
+    assert!(pending == layout.get("B.w"), "the stale mending has moved it, with {breaches} breaches");
+}
+
 /// Makes an edit, and gives it its verdicts.
 fn settle(layout: &mut Layout, request: Request) -> Vec<String> {
     let made = layout.author(Writer::from_random(1), 0, &request);

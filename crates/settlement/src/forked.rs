@@ -74,6 +74,9 @@ pub(crate) struct Forked {
     /// Writers, each with the highest number under which it is known to have forked. It is no part of the state.
     #[serde(skip)]
     pub writers: BTreeMap<Writer, u64>,
+    /// The numbers that writers have skipped in this cut, since a later step may bring those: each stretch's end by its start.
+    #[serde(skip)]
+    skipped: BTreeMap<(Writer, u64), u64>,
 }
 
 impl Forked {
@@ -166,8 +169,13 @@ impl Forked {
             return Vec::new();
         }
         let (last, here) = (layout.raw().progress(edit.writer), edit.priority());
+        if edit.seq > last.seq.saturating_add(1) {
+            self.skipped.insert((edit.writer, last.seq + 1), edit.seq);
+        }
         if edit.seq <= last.seq || edit.time <= last.time {
-            self.note(&edit);
+            if !self.take_skipped(&edit) {
+                self.note(&edit);
+            }
             self.unrecorded.remove(&(here, self.printing.of(&edit)));
         }
         let is_first_maker = || {
@@ -212,6 +220,7 @@ impl Forked {
     }
 
     pub fn end_cut(&mut self) {
+        self.skipped.clear();
         if self.newer_entries >= GENERATION_ENTRIES {
             self.generations = [BTreeMap::new(), std::mem::take(&mut self.generations[0])];
             self.newer_entries = 0;
@@ -227,6 +236,13 @@ impl Forked {
             makers.edits.push((edit.time, self.printing.of(edit)));
             self.newer_entries += 1;
         }
+    }
+
+    /// Whether an edit is the first of some that its writer had skipped.
+    fn take_skipped(&mut self, edit: &Edit) -> bool {
+        let Some(end) = self.skipped.remove(&(edit.writer, edit.seq)) else { return false };
+        self.skipped.extend((edit.seq + 1 < end).then_some(((edit.writer, edit.seq + 1), end)));
+        true
     }
 
     fn note(&mut self, edit: &Edit) {

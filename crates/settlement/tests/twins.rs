@@ -458,6 +458,23 @@ fn an_identity_that_two_edits_claim_goes_to_neither_however_little_of_the_past_i
     assert!(trailing.layout().shape_with(claimed).is_none(), "the first has kept its identity");
 }
 
+/// A cut takes batches in by their servers' times, which need not follow the order of one writer's edits.
+#[test]
+fn an_edit_that_comes_a_step_after_its_writers_next_is_no_fork_but_a_second_in_its_place_is() {
+    for has_twin in [false, true] {
+        let (mut copy, mut server) = (Copy::default(), Server::default());
+        let first = copy.edit(10, create("A"));
+        let twin = copy.clone().edit(25, create("Twin"));
+        let [second, third] = [(20, "B"), (30, "C")].map(|(now_us, name)| copy.edit(now_us, create(name)));
+        [first, third].into_iter().for_each(|edit| server.0.add(edit));
+        server.0.step(40, Some(Retention::ALL), &mut server.1).unwrap();
+        [second].into_iter().chain(has_twin.then_some(twin)).for_each(|edit| server.0.add(edit));
+        server.0.cut(50, Some(Retention::ALL), &mut server.1).unwrap();
+        assert_eq!(server.0.layout().shapes().count(), 3 + usize::from(has_twin));
+        assert_eq!(server.0.take_forked(), Vec::from_iter(has_twin.then_some((Writer::from_random(1), 2))));
+    }
+}
+
 /// Two edits that claim one identity, and differ only after so many ops.
 fn alike_for(ops: usize) -> [Edit; 2] {
     ["West", "East"].map(|name| {

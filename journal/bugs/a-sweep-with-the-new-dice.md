@@ -1,0 +1,29 @@
+# A sweep with the new dice
+
+`loft-sim run --every-family`, from place 200,000, at several commits of 0.6.0. Six of the first 12,600 seeds failed `Inbox`, before [writes ended with their person's next](../a-write-ends-with-its-persons-next.md). Two later ones had other causes.
+
+## An honest writer was blamed for a fork
+
+**How it showed.** In 2300200426, at `2c2e6ee5`, every copy reloaded, and a writer was recorded to have sent two edits under number 14. It had made one, which was saved once.
+
+**Cause.** I first suspected a resent edit that a retirement had made look new. A backtrace at the proof led to the trailing copy, and printing its admissions gave the order 13, 15, 14.
+A long cut takes batches in by their servers' times, in steps. Those times need not follow one writer's edits across servers whose clocks differ. So 14 came a step after 15, and a new edit with an old number counted as proof.
+The layout was right, since such an edit is replayed. But three such proofs in an hour bar a user.
+
+| option | result |
+|---|---|
+| Make batches' times follow what they depend on | It changes which step an edit falls in, so it needs a level, and does nothing for logs that exist |
+| **Remember the numbers that a writer has skipped in this cut** | Chosen. Blame is no part of the state, so it needs no level. A second edit under such a number is still proof |
+
+**Test.** `an_edit_that_comes_a_step_after_its_writers_next_is_no_fork_but_a_second_in_its_place_is`.
+
+## A stale mending moves a frozen value: open
+
+**How it showed.** In 2300200416 a frozen width differed from its pin, with a breach, at a copy that held no fork.
+
+**Cause.** A mending's ties are exempt from barring if all their terms are pinned, since its author saw that they hold for those values. But the freeze had been thawed, and a newer one pinned another value. The tie overruled that until the mending was rejected. It needs no fork.
+
+**The fix that I did not make.** A tie should be exempt only while the freeze that it mends is there. That changes what a layout with the pending mending shows, and so its digest. It needs a mark in the edit, so that programs of level 7 agree.
+The check was not widened, so this seed still fails.
+
+**Test.** `a_mending_of_a_freeze_that_was_thawed_moves_nothing_in_the_next`, which is expected to fail.
