@@ -57,6 +57,8 @@ The test makes fittings whose sizes tell their length, lets two people paste, tu
 - Writing the facing and sizes in an undo overrode a size whose tie the same undo brought back. The test of one person's undos found that.
 - A branch that had slid off its pipe was not counted when a valve was ranked, and came back out of order. It now stays a guest.
 
+A tester then froze a branch of old piping, and the valve slid through it as before: a frozen shape cannot take a rank. A gesture that leads something past such a guest now adds a check, which is broken. The same tester took back the first ranks, which had a row of their own in the activity, and so cleared a problem. They are now part of their gesture, and a take-back leaves them.
+
 ## What it costs
 
 Processor time in milliseconds, natively in the test profile on a busy machine, with the three forms by turns. A tank is dragged that stretches every pipe, and each pipe has two valves. Each cell has three runs.

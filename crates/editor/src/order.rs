@@ -6,11 +6,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loft_layout::{Id, Layout, Request, ShapeView, Value, attributes_in};
+use loft_layout::{Id, Layout, Request, Role, ShapeView, Value, attributes_in};
 use loft_piping::{Guest, ROUNDING, ShapePiping, out_of_order};
 
 use crate::facing::is_own;
-use crate::figure::{Symbol, term};
+use crate::figure::{Symbol, end_field, term};
+use crate::geometry::{AXES, Axis};
+use crate::rules::keeping_order;
+use crate::ties::{Tie, is_watched};
 use crate::{Editor, Host, items};
 
 #[derive(Clone, Copy)]
@@ -173,6 +176,40 @@ impl Lineups {
         }
         [first, changed]
     }
+
+    /// The broken checks that say which guests have been led past one that could not be given its rank, as a frozen one cannot.
+    fn unranked_crossings(&self, layout: &Layout, handled: Option<Id>) -> Vec<Tie> {
+        let mut checks = Vec::new();
+        for (&pipe, (before, _)) in self.pipes.iter().filter(|it| it.1.0.iter().any(|it| it.rank.is_none())) {
+            let Some(pipe) = layout.shape_with(pipe) else { continue };
+            let guests = pipe.guests();
+            let then = |guest: &Guest| before.iter().find(|it| it.guest == Place::of(guest).guest);
+            let is_handled =
+                |then: &Place| before.iter().any(|it| Some(it.guest.0) == handled && it.is_at(then));
+            let unranked = guests.iter().filter(|it| it.rank.is_none());
+            for (one, other) in unranked.flat_map(|one| guests.iter().map(move |other| (one, other))) {
+                let [near, far] = if one.along < other.along { [one, other] } else { [other, one] };
+                let Some((was_far, was_near)) = then(near).zip(then(far)) else { continue };
+                let has_crossed =
+                    was_far.along - was_near.along > ROUNDING && far.along - near.along > ROUNDING;
+                let rule = |near, far| keeping_order(&coordinates(near), &coordinates(far), &pipe.name());
+                // One that goes back to where such a check wants it mends that.
+                if has_crossed
+                    && !is_handled(was_far)
+                    && !is_handled(was_near)
+                    && !is_watched(layout, &rule(near, far))
+                {
+                    checks.push(Tie::check(rule(far, near)));
+                }
+            }
+        }
+        checks
+    }
+}
+
+fn coordinates(guest: &Guest) -> [String; 2] {
+    let field = |axis: Axis| guest.end.is_last().map_or(axis.pick("cx", "cy"), |last| end_field(axis, last));
+    AXES.map(|axis| term(guest.end.shape(), field(axis)))
 }
 
 /// The write of a guest's rank, if it has another and can take this.
@@ -186,10 +223,16 @@ impl Editor {
     pub(crate) fn keep_order(&mut self, host: &mut impl Host, before: &Lineups, handled: Option<Id>) {
         let [first, values] = before.writes(host.layout(), handled);
         if !first.is_empty() {
-            self.edit_for_good(host, &Request::Set { values: first });
+            let first = Request::Set { values: first }.in_gesture(self.history.gesture(Role::Do));
+            self.edit_for_good(host, &first);
         }
         if !values.is_empty() {
             self.attempt(host, &Request::Set { values });
+        }
+        let checks = before.unranked_crossings(host.layout(), handled);
+        if !checks.is_empty() {
+            let request = self.define_all(host.layout(), checks);
+            self.attempt(host, &request);
         }
     }
 

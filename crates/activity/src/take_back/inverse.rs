@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use loft_difference::{Aim, Difference, attribute_of, pieces_of};
 use loft_layout::{Field, Handle, Id, Layout, Piece, Priority, Request, ShapeView, Value, shown_values};
+use loft_piping::RANKS;
 use loft_record::Step;
 use loft_settlement::lost::Import;
 
@@ -119,7 +120,9 @@ impl Gathering {
         let aim = |Shift { shape, field, before: to, after, distance, .. }| {
             let shape = before.shape_with(shape)?;
             let is_source = attribute_of(shape, &field).is_none_or(|it| it.is_source());
-            (to != after || distance != 0)
+            // Piping keeps its first ranks, by which later moves are watched too.
+            let is_first_rank = to == Value::Absent && RANKS.contains(&field.name());
+            ((to != after || distance != 0) && !is_first_rank)
                 .then(|| (Aim { shape: named(shape), field, from: after, to, is_source }, distance))
         };
         let (aims, distances): (Vec<_>, Vec<i64>) = effect.shifts.into_iter().filter_map(aim).unzip();

@@ -287,3 +287,14 @@ fn a_move_that_a_returning_tie_has_reversed_is_not_reversed_again_unasked() {
     yard.play(3, REMOVE);
     yard.take_back(change, &[Doubt::Changed]);
 }
+
+#[test]
+fn piping_keeps_its_first_rank_and_gets_back_any_other() {
+    let mut yard = Yard::with_pipes();
+    for rank in [7, 9] {
+        let edit = format!(r#"{{"op":"set","values":{{"Q.y1":{rank},"Q.start_rank":{rank}}}}}"#);
+        let change = yard.play(2, &edit);
+        yard.take_back(change, &[]);
+        assert_eq!(yard.number("Q.start_rank"), Some(7));
+    }
+}

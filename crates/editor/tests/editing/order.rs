@@ -190,3 +190,14 @@ fn a_script_is_watched_on_piping_that_has_no_ranks() {
     desk.edit(json!({"op": "set", "values": {"P.x2": 2000}}));
     assert!(!desk.wrongs().is_empty(), "the valve has passed the branch in silence");
 }
+
+#[test]
+fn a_frozen_branch_that_has_no_rank_is_watched_by_a_check() {
+    let mut desk = two_pipes(&[&OLD_VALVE[..], &OLD_BRANCH].concat());
+    desk.edit(json!({"op": "freeze", "freeze": "F", "shapes": ["R"]}));
+    desk.judge();
+    for (end, wrongs) in [("1100", 0), ("2000", 1), ("2100", 1), ("1000", 0), ("2000", 1)] {
+        assert!(desk.set("P", "x2", end));
+        assert_eq!(desk.wrongs(), ["R has changed places on P"][..wrongs], "{end}");
+    }
+}

@@ -394,6 +394,10 @@ fn hypot_is_refused_until_the_level_is_raised() {
     copy.save(json!({"op": "define", "constraint": "plain", "eq": "hypot.h := hypot.x + 1"}));
     let formula = json!({"op": "define", "constraint": "c", "eq": "hypot.y := hypot(hypot.x, hypot.h)"});
     let check = json!({"op": "check", "check": "k", "rule": "hypot(hypot.x, 4) <= 5"});
+    assert!(
+        loft().args(["branch", "create", "b", "--cluster"]).arg(cluster.path()).status().unwrap().success()
+    );
+    Copy::open_as(loft(), &cluster.path(), "a", &["--branch", "b"]).sync().ask(formula.clone(), "refused");
     for edit in [&formula, &check] {
         let refusal = copy.ask(edit.clone(), "refused");
         assert!(refusal["message"].as_str().unwrap().contains("loft cluster upgrade"), "{refusal}");
