@@ -25,6 +25,10 @@ The first version gave the trailing copy all stragglers before the first step. E
 A missing server had come back with a writer's earlier edits, in their own old batches. Those and the deposit were all overdue, and a step settles every overdue edit that it has, so the deposit went before the edits that it followed.
 Stragglers now wait aside, as bytes, until the batches read are a second past them. The first test for that passed without the fix too, since it looked at live layouts, and only the trailing copy was wrong.
 
+The same fault came back at the raise. A ledger notes stragglers only from level 8, since it cannot store them before. So the first cuts listed a writer's late edits from after the raise, and not those from before, and the
+later were settled first: in one seed a check was removed before it was made, and stayed in the trailing copy alone. It looked like a fault of replaced checks, and the first quarter of the search went there. The list must be
+complete to be safe, so at the raise, or a merge across it, every unsettled batch counts as having stragglers.
+
 **Tests.** `deposits_are_settled_in_priority_order_after_a_long_outage_however_that_ends`, the one after it, and `a_late_deposit_is_not_settled_before_its_writers_edits_that_come_back`.
 
 **Cost.** The ranges are read twice, and their stragglers are in memory until their turn: deposits are limited to 256 MiB, and offline work only by each copy's own limit. The ledger reads each edit's heading once more. A ledger with stragglers has a third stored form.

@@ -123,7 +123,7 @@ impl Ledger {
                 } else if batch.edits.iter().any(is_earlier) {
                     self.settling.batches.advance(batch.stream, batch.seq);
                 }
-                if self.rulings.register.level() >= Some(Level::STRAGGLERS) {
+                if self.notes_stragglers() {
                     self.stragglers.note(batch);
                 }
                 let at = Position { stream: batch.stream, seq: batch.seq };
@@ -145,9 +145,10 @@ impl Ledger {
                 FeedItem::Batch { stream: batch.stream, seq: batch.seq, edits }
             }
             Item::Ruling(decision) => {
+                let has_noted_all = self.notes_stragglers();
                 self.rulings.apply(decision);
                 self.rulings.seals.fold(&mut self.vector);
-                self.stragglers.pass(&self.rulings.last_cut().batches);
+                self.update_stragglers(has_noted_all);
                 self.upset_if(decision.rebase && self.doubts.was_ever_raised());
                 let Decision { number, ruling, sealed, .. } = decision;
                 FeedItem::Ruling { number: *number, ruling: ruling.clone(), sealed: sealed.clone() }
@@ -157,6 +158,7 @@ impl Ledger {
 
     /// Becomes the ledger of the union of both sets of items.
     pub fn merge(&mut self, other: &Ledger, prints: &Prints) {
+        let has_noted_all = self.notes_stragglers() && other.notes_stragglers();
         let is_rebased = other.rulings.epoch > self.rulings.epoch && self.doubts.was_ever_raised();
         let is_doubtful = self.doubts.merge(&self.vector, &self.writers, prints, other) || is_rebased;
         self.deposits.merge(&self.vector, &other.deposits, &other.vector);
@@ -173,9 +175,22 @@ impl Ledger {
             self.rulings = other.rulings.clone();
         }
         self.stragglers.merge(&other.stragglers);
-        self.stragglers.pass(&self.rulings.last_cut().batches);
+        self.update_stragglers(has_noted_all);
         self.upset_if(is_doubtful);
         self.fold();
+    }
+
+    fn notes_stragglers(&self) -> bool {
+        self.rulings.register.level() >= Some(Level::STRAGGLERS)
+    }
+
+    /// A straggler must not be read ahead of one that it follows. So every batch from before they were noted counts as
+    /// having some, until a cut has taken it in.
+    fn update_stragglers(&mut self, has_noted_all: bool) {
+        if !has_noted_all && self.notes_stragglers() {
+            self.stragglers.suspect(self.vector.ahead_of(&self.rulings.last_cut().batches));
+        }
+        self.stragglers.pass(&self.rulings.last_cut().batches);
     }
 
     /// Has its vectors stand on its seals. Those that were decoded do not.
@@ -225,6 +240,37 @@ impl Ledger {
     fn upset_if(&mut self, is_doubtful: bool) {
         if is_doubtful {
             self.doubts.upset(self.span());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use loft_wire::StreamId;
+
+    use super::*;
+    use crate::item::Batch;
+    use crate::register::{Change, Register};
+
+    #[test]
+    fn a_batch_from_before_the_raise_may_have_stragglers_whether_that_is_applied_or_merged() {
+        let at = Position { stream: StreamId { server: 0, run: 1 }, seq: 1 };
+        let (stream, deps, edits) = (at.stream, Vector::default(), Vec::new());
+        let batch = Batch { stream, seq: 1, deps, time_us: 1, settles: false, edits, custody: None };
+        let writes = vec![Register::default().setting_level(Level::STRAGGLERS)];
+        let raise = Decision { number: 1, changes: vec![Change { id: 1, writes }], ..Decision::default() };
+        let (batch, raise) = (Item::Batch(batch), Item::Ruling(raise));
+        let ledger = |items: &[&Item]| {
+            let mut ledger = Ledger::default();
+            items.iter().for_each(|item| _ = ledger.apply(item, &mut Prints::default()));
+            ledger
+        };
+        assert!(ledger(&[&batch]).stragglers.is_empty() && ledger(&[&raise, &batch]).stragglers.is_empty());
+        assert!(ledger(&[&batch, &raise]).stragglers.has(at));
+        for [one, other] in [[&batch, &raise], [&raise, &batch]] {
+            let mut merged = ledger(&[one]);
+            merged.merge(&ledger(&[other]), &Prints::default());
+            assert!(merged.stragglers.has(at));
         }
     }
 }

@@ -69,6 +69,11 @@ impl Stragglers {
         }
     }
 
+    /// Takes in all of some streams, each up to a batch.
+    pub(crate) fn suspect(&mut self, ends: impl Iterator<Item = Position>) {
+        ends.for_each(|at| self.add(at.stream, Range { after: 0, last: at.seq, has_release: false }));
+    }
+
     pub(crate) fn merge(&mut self, other: &Self) {
         other.0.iter().for_each(|(&stream, &range)| self.add(stream, range));
     }
