@@ -133,11 +133,24 @@ impl Shelf<'_> {
         }
     }
 
-    /// Writing one back may displace another, so this takes rounds.
+    /// Where a tie rounds, only the finer of its two pins gives both. So those that still stray are written again, while
+    /// they get fewer.
     fn write_pins_back(&mut self) {
-        let mut written = FxHashSet::default();
+        let mut most = usize::MAX;
+        while let left @ 1.. = self.write_each_pin_back()
+            && left < most
+        {
+            most = left;
+            self.pins.iter_mut().for_each(|pins| pins.is_stirred = true);
+        }
+    }
+
+    /// Writing one back may displace another, so this takes rounds. Returns how many stray though they were written.
+    fn write_each_pin_back(&mut self) -> usize {
+        let (mut written, mut left) = (FxHashSet::default(), 0);
         while let Some(pins) = self.pins.as_ref().filter(|it| it.is_stirred) {
             let mut strayed = pins.strayed(|id| self.shape(id).1);
+            left = strayed.len();
             strayed.retain(|(shape, field, _)| written.insert((*shape, field.clone())));
             let writes = Vec::from_iter(strayed.into_iter().map(|it| self.write(it.0, it.1, it.2)));
             if let Some(pins) = &mut self.pins {
@@ -148,13 +161,15 @@ impl Shelf<'_> {
                 self.push(Part::Write(writes));
             }
         }
+        left
     }
 
     fn thaw(&mut self, freeze: Id) {
         let mut pins = self.pins.take();
         pins.iter_mut().for_each(|pins| pins.make_all_due(freeze, |id| self.shape(id).1));
         self.pins = pins;
-        self.write_pins_back();
+        // A thaw writes each once, and their order decides what gives way afterwards.
+        self.write_each_pin_back();
         self.pins.iter_mut().for_each(|pins| pins.end(freeze));
     }
 

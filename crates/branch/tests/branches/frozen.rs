@@ -69,6 +69,28 @@ fn a_write_that_a_freeze_held_moves_nothing_after_its_thaw() {
 }
 
 #[test]
+fn a_frozen_value_that_a_tie_rounds_is_published_to_the_micrometre() {
+    let mut desk = Desk::new();
+    desk.colleague(r#"{"op":"define","constraint":"ac","eq":"A.x = 3 * C.x"}"#);
+    desk.colleague(r#"{"op":"set","values":{"A.x":12.5}}"#);
+    desk.colleague(r#"{"op":"define","constraint":"reads","eq":"A.gap := C.x"}"#);
+    let edits = r#"{"op":"freeze","freeze":"F","shapes":["A"]}
+        {"op":"set","values":{"C.x":4,"C.y":1}}"#;
+    publish_all(&mut desk, edits);
+    assert_eq!(desk.live.get("A.x"), Some(Value::Number(12_500)));
+}
+
+#[test]
+#[should_panic(expected = "B.y Number(")]
+fn a_sum_gives_way_as_its_author_saw_though_the_frozen_term_would_move_by_under_a_micrometre() {
+    let edits = r#"{"op":"freeze","freeze":"F","shapes":["A"]}
+        {"op":"define","constraint":"mid","eq":"A.y = (B.y + C.y) / 3"}
+        {"op":"set","values":{"B.y":0}}
+        {"op":"set","values":{"C.y":0.001}}"#;
+    publish_all(&mut Desk::new(), edits);
+}
+
+#[test]
 fn a_shelved_freeze_keeps_the_value_that_it_saw_in_a_colleagues_shelved_edit() {
     let (mut desk, mut laptop) = (Desk::new(), Desk::new().live);
     let theirs = make(&mut laptop, 7, &parse(r#"{"op":"set","values":{"C.x":7}}"#));
@@ -82,7 +104,7 @@ fn a_shelved_freeze_keeps_the_value_that_it_saw_in_a_colleagues_shelved_edit() {
 #[test]
 fn shelved_edits_among_freezes_and_thaws_are_published_as_they_were_made() {
     let mut compared = 0;
-    for seed in seeds(600) {
+    for seed in seeds(600).chain([6_040]) {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         let mut desk = Desk::on(random_layout(random));
         let freeze_one = |layout: &Layout, name, random: &mut ChaCha8Rng| {
