@@ -213,6 +213,41 @@ fn what_either_side_has_deleted_of_a_retired_writers_stays_deleted() {
     assert_eq!((names.len(), tab.mm("C.x"), tab.mm("A.x")), (3, 0, 2), "{names:?}");
 }
 
+/// Whether G shows offline. Both sides had it. The first has since deleted it, retired its maker, and removed things of other writers.
+fn is_back_after_removals(writers: u64) -> bool {
+    let (mut browser, maker) = (Browser::new(), Writer::from_random(8));
+    let mut scratch = browser.healed.clone();
+    let mut make = |writer, edit: &str| {
+        scratch.author(writer, 0, &loft_formats::parse_edit(edit).unwrap()).unwrap().edit
+    };
+    let made = make(maker, &create("G"));
+    browser.tabs.iter_mut().for_each(|tab| assert!(tab.saved.apply(&made)));
+    let first = &mut browser.tabs[0];
+    first.saved.apply(&make(Writer::from_random(9), &delete("G")));
+    for writer in (0..writers).map(|it| Writer::from_random(10_000 + it)) {
+        [create("H"), delete("H")].iter().for_each(|it| assert!(first.saved.apply(&make(writer, it))));
+    }
+    first.rule(Ruling { retired: vec![(maker, 1)], ..Ruling::default() });
+    browser.with(0, send_snapshot);
+    browser.open(1);
+    browser.own(0, &set("A.x", 1));
+    browser.own(1, &set("A.y", 2));
+    let tab = browser.offline();
+    assert_eq!([tab.mm("A.x"), tab.mm("A.y")], [1, 2]);
+    tab.copy.layout().shape("G").is_some()
+}
+
+#[test]
+fn so_does_what_one_side_has_deleted_of_a_writer_that_only_it_has_retired() {
+    assert!(!is_back_after_removals(8_000));
+}
+
+#[test]
+#[should_panic(expected = "a deleted shape is back")]
+fn and_it_does_after_any_number_of_removals() {
+    assert!(!is_back_after_removals(8_200), "a deleted shape is back");
+}
+
 #[test]
 fn a_side_with_no_own_edit_does_not_show_since_the_cluster_may_have_lost_it() {
     let mut browser = Browser::new();
