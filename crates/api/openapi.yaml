@@ -365,6 +365,7 @@ paths:
       summary: What a branch would change, the problems that it would make, and where it clashes
       parameters:
         - $ref: "#/components/parameters/branchName"
+        - $ref: "#/components/parameters/unlimited"
         - $ref: "#/components/parameters/listed"
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/sync"
@@ -405,6 +406,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/branchName"
         - { name: version, in: query, description: "The answer is 409 if the branch has another, or was published with another.", schema: { type: string } }
+        - $ref: "#/components/parameters/unlimited"
         - $ref: "#/components/parameters/confirmed"
         - $ref: "#/components/parameters/listed"
         - $ref: "#/components/parameters/after"
@@ -1204,6 +1206,7 @@ components:
       example: V1
     release: { name: name, in: path, required: true, schema: { $ref: "#/components/schemas/ReleaseName" } }
     branch: { name: branch, in: query, description: A branch to go by in place of the live layout., schema: { type: string } }
+    unlimited: { name: unlimited, in: query, description: "Also read steps of over 256 MiB, which release 0.4.0 could save. For administrators.", schema: { type: boolean } }
     branchName: { name: name, in: path, required: true, schema: { type: string, maxLength: 64 } }
     freeze: { name: name, in: path, required: true, schema: { $ref: "#/components/schemas/Name" } }
     after:

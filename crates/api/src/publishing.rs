@@ -34,16 +34,42 @@ struct Publishing {
     branch: Identity,
     version: Option<String>,
     consent: Consent,
-    limit: usize,
+    manner: Manner,
     gate: Gate,
 }
 
+/// How a branch is compared.
+#[derive(Clone, Copy)]
+struct Manner {
+    /// Of what is listed.
+    limit: usize,
+    /// Whether steps of any size are read.
+    is_unlimited: bool,
+}
+
+impl Manner {
+    fn take(call: &mut Call) -> Result<Self, Problem> {
+        let (limit, is_unlimited) = (take_limit(call)?, call.take_flag("unlimited")?);
+        if is_unlimited {
+            call.user.require(Role::Administrator)?;
+        }
+        Ok(Self { limit, is_unlimited })
+    }
+}
+
 /// A comparison as an answer, and the edit that publishes the branch if that is ready.
-fn compared(branch: Branch, gate: &Gate, consent: &Consent, limit: usize) -> (Option<Request>, ObjectWriter) {
+fn compared(
+    branch: Branch,
+    gate: &Gate,
+    consent: &Consent,
+    manner: Manner,
+) -> (Option<Request>, ObjectWriter) {
+    let Manner { limit, is_unlimited } = manner;
     let (Comparison { plan, after }, old) = std::thread::scope(|scope| {
         let old = scope
             .spawn(|| HashSet::<String>::from_iter(branch.layout().problems().iter().map(|it| it.name())));
-        (branch.compare(), old.join().expect("a panic ends the process"))
+        let comparison = if is_unlimited { branch.compare_unlimited() } else { branch.compare() };
+        (comparison, old.join().expect("a panic ends the process"))
     });
     let mut problems = after.problems();
     problems.retain(|it| !old.contains(&it.name()));
@@ -61,11 +87,11 @@ pub async fn compare(
     mut call: Call,
     path: Named,
 ) -> Answer {
-    let (name, limit) = (name_in(path)?, take_limit(&mut call)?);
+    let (name, manner) = (name_in(path)?, Manner::take(&mut call)?);
     catch_up(&live, &mut call).await?;
     call.allow_for_layout(&live).await?;
     let working =
-        live.with_copy(move |layout| Ok(compared(open(layout, &name)?, &gate, &Consent::None, limit).1));
+        live.with_copy(move |layout| Ok(compared(open(layout, &name)?, &gate, &Consent::None, manner).1));
     call.in_time("the comparison", working).await?.map(Json)
 }
 
@@ -76,14 +102,14 @@ pub async fn publish(
     path: Named,
 ) -> Answer {
     call.user.require(Role::Editor)?;
-    let (name, limit) = (name_in(path)?, take_limit(&mut call)?);
+    let (name, manner) = (name_in(path)?, Manner::take(&mut call)?);
     loft_branch::check_name(&name)?;
     let (consent, version) = (Consent::take(&mut call)?, call.take_text("version")?);
     catch_up(&live, &mut call).await?;
     call.allow_for_layout(&live).await?;
     let finding = live.read(move |layout| Branch::of(layout, &name).identity());
     let branch = call.in_time("the layout, which is busy", finding).await?;
-    let (publishing, mut tried) = (Arc::new(Publishing { branch, version, consent, limit, gate }), None);
+    let (publishing, mut tried) = (Arc::new(Publishing { branch, version, consent, manner, gate }), None);
     loop {
         let this = publishing.clone();
         let working = live.draft_if(call.user.author, move |layout| this.work_out(layout));
@@ -129,7 +155,7 @@ impl Publishing {
         if is_other(branch.if_open().map_err(not_found)?.version()) {
             return Err(self.changed("has changed since it was compared, so this has published nothing"));
         }
-        let (request, answer) = compared(branch, &self.gate, &self.consent, self.limit);
+        let (request, answer) = compared(branch, &self.gate, &self.consent, self.manner);
         let seen = BTreeSet::from_iter(layout.last_edits().map(|(writer, ..)| writer));
         // All tries that start from one publication are the next, whoever makes them and whichever steps they see.
         let key = format!("publish {} after {:?}", self.branch, branch.publication().map(|it| it.0));

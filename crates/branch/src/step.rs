@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::outset::Outset;
 use crate::seen::Seen;
 
-/// No post holds a step of more.
+/// No step of more is saved, or read unless somebody asks for that. Release 0.4.0 saved any.
 const MAX_JSON_BYTES: u64 = 256 << 20;
 
 /// One edit or one drag. It never changes once it is posted.
@@ -182,12 +182,30 @@ impl Step {
 
     /// Any editor can post anything, so one that cannot be read becomes a step that says so.
     pub fn decode(post: PostView) -> Self {
-        let read = || {
-            let (packed, mut json) = (BASE64_STANDARD.decode(post.body).ok()?, Vec::new());
-            DeflateDecoder::new(&packed[..]).take(MAX_JSON_BYTES).read_to_end(&mut json).ok()?;
+        Self::decode_within(post, MAX_JSON_BYTES)
+    }
+
+    /// The same for a step of any size, which may inflate to a thousand times its post.
+    pub fn decode_unlimited(post: PostView) -> Self {
+        Self::decode_within(post, u64::MAX)
+    }
+
+    fn decode_within(post: PostView, most_bytes: u64) -> Self {
+        let mut json = Vec::new();
+        let read = BASE64_STANDARD.decode(post.body).ok().and_then(|packed| {
+            DeflateDecoder::new(&packed[..]).take(most_bytes).read_to_end(&mut json).ok()?;
             serde_json::from_slice(&json).ok().filter(|it: &Self| it.time_us < crate::lay::MAX_TIME_US)
-        };
-        let parts = vec![Part::Caution("left out: a step that cannot be read".into())];
-        Self { name: post.name.into(), ..read().unwrap_or(Self { parts, ..Self::default() }) }
+        });
+        let step = read.unwrap_or_else(|| {
+            let message = match json.len() as u64 == most_bytes {
+                true => format!(
+                    "left out: a step of over {} MiB, which an administrator can compare and publish with --unlimited",
+                    most_bytes >> 20
+                ),
+                false => "left out: a step that cannot be read".into(),
+            };
+            Self { parts: vec![Part::Caution(message)], ..Self::default() }
+        });
+        Self { name: post.name.into(), ..step }
     }
 }

@@ -31,11 +31,11 @@ enum Command {
     /// List the branches
     List(Asking),
     /// Show what a branch would change, the problems that it would make, and where it clashes
-    Compare(Named),
+    Compare(Compared),
     /// Make a branch's changes in the live layout as one edit, and end the branch
     Publish {
         #[command(flatten)]
-        branch: Named,
+        compared: Compared,
         #[command(flatten)]
         yes: Yes,
     },
@@ -59,6 +59,15 @@ struct Named {
     name: String,
     #[command(flatten)]
     asking: Asking,
+}
+
+#[derive(clap::Args)]
+struct Compared {
+    #[command(flatten)]
+    branch: Named,
+    /// Also read steps of over 256 MiB, which release 0.4.0 could save, whatever memory the server needs. For administrators
+    #[arg(long)]
+    unlimited: bool,
 }
 
 #[derive(clap::Args)]
@@ -103,9 +112,12 @@ impl Named {
         let answer = remote.call(|node| node.request(method.clone(), &url.path()[1..]).query(query)).await;
         Ok(answer.map_err(|error| anyhow!(advising(&error, None)))?.json().await?)
     }
+}
 
-    fn limit(&self) -> Option<(&'static str, &'static str)> {
-        (!self.asking.json).then_some(("limit", MOST_LISTED))
+impl Compared {
+    fn query(&self) -> Vec<(&'static str, &'static str)> {
+        let limit = (!self.branch.asking.json).then_some(("limit", MOST_LISTED));
+        limit.into_iter().chain(self.unlimited.then_some(("unlimited", "true"))).collect()
     }
 }
 
@@ -123,13 +135,12 @@ pub async fn run(Args { command }: Args) -> Result<ExitCode> {
                 asking.open().await?.0.call(|node| node.get("branches")).await?.json().await?;
             asking.print(&answer, listing(each(&answer["branches"])))
         }
-        Command::Compare(branch) => {
-            let plan = branch
-                .ask(&branch.asking.open().await?.0, Method::GET, None, branch.limit().as_slice())
-                .await?;
+        Command::Compare(compared) => {
+            let (query, branch) = (compared.query(), compared.branch);
+            let plan = branch.ask(&branch.asking.open().await?.0, Method::GET, None, &query).await?;
             branch.asking.print(&plan, comparison(&plan))
         }
-        Command::Publish { branch, yes } => publish(branch, yes).await,
+        Command::Publish { compared, yes } => publish(compared, yes).await,
     }
 }
 
@@ -143,12 +154,13 @@ async fn discard(branch: Named, abandoned: bool, yes: bool) -> Result<ExitCode> 
     branch.asking.print(&answer, format!("discarded the branch {}{doubt}", branch.name))
 }
 
-async fn publish(branch: Named, yes: Yes) -> Result<ExitCode> {
+async fn publish(compared: Compared, yes: Yes) -> Result<ExitCode> {
+    let (query, branch) = (compared.query(), compared.branch);
     let (remote, is_behind) = branch.asking.open().await?;
     if is_behind && yes.value().is_none() {
         bail!("nothing was changed: add --no-sync to go by what this site has");
     }
-    let query = Vec::from_iter(branch.limit().into_iter().chain(yes.value().map(|it| ("yes", it))));
+    let query = Vec::from_iter(query.into_iter().chain(yes.value().map(|it| ("yes", it))));
     let plan = branch.ask(&remote, Method::POST, Some("publish"), &query).await?;
     let words = match plan["outcome"] == "repeated" {
         true => format!("the branch {} has been published already", branch.name),

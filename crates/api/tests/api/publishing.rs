@@ -1,8 +1,14 @@
-//! A publication that is repeated, at a server that cannot see what became of the first try.
+//! Publishing a branch, at servers that are scripted.
+
+use std::io::Read;
 
 use axum::Router;
 use axum::body::Body;
 use axum::response::Response;
+use base64::prelude::{BASE64_STANDARD, Engine};
+use flate2::read::{DeflateDecoder, DeflateEncoder};
+use loft_authoring::Authoring;
+use loft_layout::{Layout, Request, Writer};
 use loft_wire::ToCopy;
 
 use crate::server::{SECRET, Scripted};
@@ -13,14 +19,40 @@ async fn ask(server: &Scripted, saves: bool, line: &str, body: impl Into<Body>) 
     server.routes(Router::new()).ask(SECRET, line, body).await
 }
 
+/// Its branch `aft` makes V1.
+async fn with_a_branch() -> Scripted {
+    let server = Scripted::default();
+    assert_eq!(ask(&server, true, "PUT branches/aft", "").await.status(), 200);
+    let valve = r#"{"op":"create","shape":"V1","kind":"valve"}"#;
+    let draft = ask(&server, true, "POST drafts?branch=aft", valve).await.into_body();
+    assert_eq!(ask(&server, true, "POST edits", draft).await.status(), 200);
+    server
+}
+
+/// Pads its one step to over 256 MiB.
+fn enlarge_step(layout: &mut Layout) {
+    let step = layout.posts_under("branches/aft/steps/").next().unwrap();
+    let (name, old, mut new) = (step.name.into(), BASE64_STANDARD.decode(step.body).unwrap(), Vec::new());
+    let json = std::io::repeat(b' ').take(256 << 20).chain(DeflateDecoder::new(&old[..]));
+    DeflateEncoder::new(json, flate2::Compression::fast()).read_to_end(&mut new).unwrap();
+    let post = Request::Post { name, body: BASE64_STANDARD.encode(new).into() };
+    layout.author(Writer::from_random(9), 0, &post).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_step_of_over_256_mib_is_published_only_on_request() {
+    let server = with_a_branch().await;
+    enlarge_step(&mut server.script().layout);
+    for is_unlimited in [false, true] {
+        let line = format!("POST branches/aft/publish?unlimited={is_unlimited}&timeout_ms=60000");
+        assert_eq!(ask(&server, true, &line, "").await.status(), 200);
+        assert_eq!(server.script().layout.shape("V1").is_some(), is_unlimited);
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn tries_at_two_servers_send_one_edit() {
-    let first = Scripted::default();
-    assert_eq!(ask(&first, true, "PUT branches/aft", "").await.status(), 200);
-    let valve = r#"{"op":"create","shape":"V1","kind":"valve"}"#;
-    let draft = ask(&first, true, "POST drafts?branch=aft", valve).await.into_body();
-    assert_eq!(ask(&first, true, "POST edits", draft).await.status(), 200);
-
+    let first = with_a_branch().await;
     let second = first.peer();
     second.script().layout = first.script().layout.clone();
     first.script().sent.clear();

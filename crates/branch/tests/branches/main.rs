@@ -264,8 +264,7 @@ fn a_drag_takes_no_more_room_for_its_frames() {
 }
 
 #[test]
-#[should_panic(expected = "a step that cannot be read")]
-fn a_step_of_over_256_mib_that_0_4_0_saved_is_read() {
+fn a_step_of_over_256_mib_that_0_4_0_saved_is_read_only_on_request() {
     use std::io::Read;
     let json = br#"{"time_us":1,"parts":[{"caution":"read"}]"#.chain(std::io::repeat(b' ').take(256 << 20)).chain(&b"}"[..]);
     let mut packed = Vec::new();
@@ -273,7 +272,9 @@ fn a_step_of_over_256_mib_that_0_4_0_saved_is_read() {
     let body = base64::Engine::encode(&base64::prelude::BASE64_STANDARD, packed);
     let mut desk = Desk::new();
     desk.colleague(&format!(r#"{{"op":"post","name":"branches/b/steps/0","body":"{body}"}}"#));
-    assert_eq!(desk.questions(), ["read"]);
+    assert!(matches!(&desk.questions()[..], [only] if only.starts_with("left out: a step of over 256 MiB")));
+    let questions = Branch::of(&desk.live, "b").compare_unlimited().plan.questions;
+    assert_eq!(Vec::from_iter(questions.iter().map(|it| &it.message)), ["read"]);
 }
 
 #[test]

@@ -16,6 +16,19 @@ fn refusal(file: &Path, args: &[&str]) -> String {
 }
 
 #[test]
+fn only_an_administrator_has_steps_of_any_size_read() {
+    let cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    let ann = add(&cluster, "ann", "editor").0;
+    branch(&ann, &["create", "aft"]);
+    Copy::open_with(&ann, "a", &["--branch", "aft"]).save_box("N", 7);
+    for verb in ["compare", "publish"] {
+        assert!(refusal(&ann, &["branch", verb, "aft", "--unlimited"]).contains("administrator"));
+        branch(&cluster.path(), &[verb, "aft", "--unlimited"]);
+    }
+    assert_eq!(cluster.copy("a").sync().get("N.x"), 7);
+}
+
+#[test]
 fn a_branch_follows_the_live_layout_and_is_published_after_a_question() {
     let cluster = Cluster::start(&["--sites", "2", "--servers", "1"]);
     let [ann, eve] = [("ann", "editor"), ("eve", "viewer")].map(|(name, role)| add(&cluster, name, role).0);
