@@ -17,3 +17,12 @@ These stayed. They replay at `5b66cad1`, where the first seed of each row with a
 | A copy never saves * | 300133254 | No server had lived long enough to note a level, so the cluster was at level 6, which has no deposits. The copy had seen the edits of two sites that were cut off from each other. With 7 as the lowest level, the same seed passes |
 | A site has not joined after a minute | 3000130688, 3000132000 | Fixed: [two ways to join slowly](two-ways-to-join-slowly.md) |
 | Edits are overdue in a calm run | 132213 | A false alarm. A window of 796 bytes had choked the links, and 117 of 621 edits took over 0.2 s to be saved, some 1.8 s. With such a window, the check now excuses an edit whose batch came after the grace period, and no other |
+
+## Inboxes afterwards
+
+We meant to run 100,000 fresh seeds, and ran about 8,000 on a crowded machine: 3,500 of every family, and the rest mostly with forks or freezes. Two failed `Inbox`, and none `Verdicts`. In both the checker was wrong.
+
+- It took the order of two twins' edits of one microsecond for promised, and so judged a name otherwise.
+- A freeze had kept a definition out, and somebody later defined the same equation. The inbox leaves that out, as it does a value that shows again.
+
+The checker no longer excuses every name of an edit that moved, but only one that was accepted in one of its places. It has two allowances for level 7's cuts in place of two for level 6's, and one for [equal writes](equal-writes-gave-a-false-notice.md#a-second-fix).

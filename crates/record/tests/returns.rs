@@ -296,6 +296,19 @@ fn a_loss_to_a_freeze_says_so_after_the_thaw_and_a_loss_to_a_colleague_does_not(
     }
 }
 
+#[test]
+fn an_equation_that_a_freeze_kept_out_is_left_out_of_the_inbox_while_it_is_in_force() {
+    let (mut yard, lock) = (Yard::new(), r#"{"op":"define","constraint":"lock","eq":"A.w := 7"}"#);
+    yard.freeze_unheard(lock);
+    yard.settle(ANN, &Request::Thaw { freeze: "aft".into() });
+    let told = [lock, r#"{"op":"remove","constraint":"lock"}"#].map(|json| {
+        let before = yard.inbox(CY).len();
+        yard.edit(BEN, json);
+        (before, yard.inbox(CY).len())
+    });
+    assert_eq!(told, [(1, 0), (0, 1)]);
+}
+
 /// An edit that brings A back as C, by somebody from whom a fork hides A. Also returns the layout with both.
 fn double_of_a(yard: &mut Yard) -> (Edit, Layout) {
     let (mut both, mut without) = (yard.copy(), yard.copy());

@@ -169,7 +169,10 @@ pub fn follow_the_rule(
             "{entry:?} is told again, and can have meant only one shape"
         );
     }
-    let twice = entries.iter().filter(|it| !it.shows(at_rest) && is_made_twice_by_mending(&edits, &it.entry));
+    let twice = entries.iter().filter(|it| {
+        !it.shows(at_rest)
+            && (is_made_twice_by_mending(&edits, &it.entry) || is_in_force_after_all(at_rest, &it.entry))
+    });
     let twice = BTreeSet::from_iter(twice.map(|it| it.entry.key()));
     let shown =
         Vec::from_iter(entries.into_iter().filter(|it| it.shows(at_rest) && is_one_edits(&it.entry.key())));
@@ -302,6 +305,13 @@ fn is_made_twice_by_mending(edits: &[&Edit], entry: &loft_settlement::lost::Entr
         }),
         _ => false,
     }
+}
+
+/// Whether an entry is for an equation that a freeze kept out, and that another definition has put in force.
+fn is_in_force_after_all(at_rest: &Layout, entry: &Entry) -> bool {
+    let Work::Rejected { rejection, piece } = &entry.work else { return false };
+    let eq = piece.request().stated().map(|it| it.1);
+    rejection.freeze.is_some() && at_rest.constraints().any(|it| Some(&*it.eq()) == eq)
 }
 
 fn person_of(writer: Writer) -> u64 {
