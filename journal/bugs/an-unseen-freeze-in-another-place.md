@@ -30,10 +30,12 @@ A seeded test mixes freezes and thaws into random edits, and compares what is pu
 | 4,939 | The keep of a held attribute ranks at its removal, so it is written there |
 | 6,040 | Pins that still stray are written again, while they get fewer. With `A.x = 3 * C.x`, pins of 12.5 and 4.167 went into one `set`. There `C.x` won, as the source, and the shape was frozen at 12.501 |
 | 158 | But not at a thaw. The author's thaw wrote each once, and a second write changes which term of a sum gives way later |
+| 17,971 | A thaw's pins are written one by one. In one `set`, a pin that followed another shape ranked below all the sources, and the wrong term of a later sum gave way by 7 mm |
 
 We first took 6,040 for a limit that a live freeze has too. Printing the published requests showed otherwise.
 
-**Left.** Seed 13,031. A frozen term of a sum gives way in the trial by less than a micrometre, so its pin seems not to have strayed, and the term that gave way for the author stays.
+**Left.** Over 1,000 pins still go into one `set`, as a wide move's writes do, since each single write may solve the whole group again. That cost was not measured.
+Of 30,000 seeds only 13,031 fails. A frozen term of a sum gives way in the trial by less than a micrometre, so its pin seems not to have strayed, and the term that gave way for the author stays.
 Writing every pin would mend that, at the cost in the first table. Better would be to ask the solver which pins give way to a sum.
 
 Publishing still asks before it leaves a tie of a frozen shape, as for any branch.

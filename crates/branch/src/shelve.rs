@@ -137,7 +137,7 @@ impl Shelf<'_> {
     /// they get fewer.
     fn write_pins_back(&mut self) {
         let mut most = usize::MAX;
-        while let left @ 1.. = self.write_each_pin_back()
+        while let left @ 1.. = self.write_each_pin_back(false)
             && left < most
         {
             most = left;
@@ -146,7 +146,7 @@ impl Shelf<'_> {
     }
 
     /// Writing one back may displace another, so this takes rounds. Returns how many stray though they were written.
-    fn write_each_pin_back(&mut self) -> usize {
+    fn write_each_pin_back(&mut self, in_order: bool) -> usize {
         let (mut written, mut left) = (FxHashSet::default(), 0);
         while let Some(pins) = self.pins.as_ref().filter(|it| it.is_stirred) {
             let mut strayed = pins.strayed(|id| self.shape(id).1);
@@ -157,7 +157,10 @@ impl Shelf<'_> {
                 pins.is_stirred = false;
                 writes.iter().for_each(|it| _ = pins.due.remove(&(it.shape.1, it.field.clone())));
             }
-            if !writes.is_empty() {
+            // In one `set`, those that were sources would outrank the others.
+            if in_order && writes.len() <= WIDE_OPS {
+                writes.into_iter().rev().for_each(|it| self.push(Part::Write(vec![it])));
+            } else if !writes.is_empty() {
                 self.push(Part::Write(writes));
             }
         }
@@ -169,7 +172,7 @@ impl Shelf<'_> {
         pins.iter_mut().for_each(|pins| pins.make_all_due(freeze, |id| self.shape(id).1));
         self.pins = pins;
         // A thaw writes each once, and their order decides what gives way afterwards.
-        self.write_each_pin_back();
+        self.write_each_pin_back(true);
         self.pins.iter_mut().for_each(|pins| pins.end(freeze));
     }
 

@@ -90,6 +90,32 @@ fn a_sum_gives_way_as_its_author_saw_though_the_frozen_term_would_move_by_under_
     publish_all(&mut Desk::new(), edits);
 }
 
+/// Freezes and thaws B, which follows A, with C and some other boxes. A sum then makes A or C give way.
+fn publish_a_sum_after_a_thaw(others: usize) {
+    let (mut desk, others) = (Desk::new(), Vec::from_iter((0..others).map(|it| format!("N{it}"))));
+    let create = |name| format!(r#"{{"op":"create","shape":"{name}","kind":"box"}}"#);
+    others.iter().for_each(|name| desk.colleague(&create(name)));
+    let shapes = Vec::from_iter(["B", "C"].into_iter().chain(others.iter().map(String::as_str)));
+    let edits = r#"{"op":"thaw","freeze":"F"}
+        {"op":"create","shape":"D","kind":"box"}
+        {"op":"define","constraint":"sum","eq":"D.x + A.x = C.x + 10"}
+        {"op":"define","constraint":"d","eq":"D.x := 5"}"#;
+    let mut edits = [freeze("F", &shapes)].into_iter().chain(edits.lines().map(parse));
+    let laptop = publish_from_a_backup(&mut desk, |_| edits.next());
+    assert_same(&laptop.unwrap(), &desk.live, "another term gave way");
+}
+
+#[test]
+fn after_a_shelved_thaw_the_same_term_of_a_sum_gives_way() {
+    publish_a_sum_after_a_thaw(100);
+}
+
+#[test]
+#[should_panic(expected = "another term gave way")]
+fn so_it_does_after_a_thaw_of_over_1_000_values() {
+    publish_a_sum_after_a_thaw(200);
+}
+
 #[test]
 fn a_shelved_freeze_keeps_the_value_that_it_saw_in_a_colleagues_shelved_edit() {
     let (mut desk, mut laptop) = (Desk::new(), Desk::new().live);
@@ -104,7 +130,7 @@ fn a_shelved_freeze_keeps_the_value_that_it_saw_in_a_colleagues_shelved_edit() {
 #[test]
 fn shelved_edits_among_freezes_and_thaws_are_published_as_they_were_made() {
     let mut compared = 0;
-    for seed in seeds(600).chain([6_040]) {
+    for seed in seeds(600).chain([6_040, 17_971]) {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         let mut desk = Desk::on(random_layout(random));
         let freeze_one = |layout: &Layout, name, random: &mut ChaCha8Rng| {
