@@ -1,7 +1,7 @@
 # A reading of the tests that changed for level 8
 
-A model that wrote none of these changes read them, from `5b66cad1` to `649d795b`. It asked three things: is each changed test as strict as it was, did a promise get weaker, and can 0.5.0 and 0.6.0 settle one log differently?
-**All of it is from reading. Nothing was run.**
+A model that wrote none of these changes read them, from `5b66cad1` to `b6b3a58d`. It asked three things: is each changed test as strict as it was, did a promise get weaker, and can 0.5.0 and 0.6.0 settle one log differently?
+**It is from reading.** Only three scripts of `tests/faults/open` were run: two no longer showed their bugs, and were deleted.
 
 ## Tests that became weaker
 
@@ -11,6 +11,7 @@ A model that wrote none of these changes read them, from `5b66cad1` to `649d795b
 | `at_level_6_a_busy_partition…`, deleted | That a cut of level 6 drops the same steps as 0.4.0 did | That branch stays for old logs, and no test makes a `ReplacedTooMuch` |
 | The simulator's inbox rule | Either answer passes for an equal write that was displaced (`is_displaced_echo`), for a name in a moved edit that had a verdict (`is_in_doubt`), and for a line that level 7 began | A false notice of the first kind is caught only by the scripts in `settlement/tests/lost.rs`. The second is a known issue. The old excuse for moved edits went one way only |
 | The same, for two mendings | An entry may be hidden if it is a mending's rejected tie, or the renaming of any id that a mending gave | That is wider than the product's rule. `a_new_shape_that_loses_its_id_to_a_mending_is_still_told_of` covers the difference |
+| The same, for an equation that a freeze kept out | It may be hidden while a constraint with the same text is in force | The product's rule, and it has a script |
 | `nothing_overdue` | With a window of up to 1,000 bytes, it excuses each edit whose batch came after the grace period | Narrow, and fair. But it was changed for a seed that failed |
 | `check_caught_up` | A server that once served beside a rolled-back disk stays excused for that run, until it is a witness | The same. It matches the limit in the promises |
 | `planted.rs` | A seed that catches the fault and also fails without it is now passed over, where it failed the test | The reason was tolerated kinds, and none is left. Put it back |
@@ -36,9 +37,11 @@ A model that wrote none of these changes read them, from `5b66cad1` to `649d795b
 
 ## The promises
 
-Promise 2 lost its exception, and is stronger. Every line of 0.5.0's known issues is fixed with a test, or is stated in the README, the waits, the promises, the manual or the changelog. Each that is still in the README has a test that is expected to fail.
+Promise 2 lost its exception, and is stronger. Every line of 0.5.0's known issues is fixed with a test, or is stated in the README, the waits, the promises, the manual or the changelog. Each line of the README has a test that is expected to fail, but for one that it marks: an old fitting that is restored onto a mirrored pipe.
 Two wrong answers left the README though they still show: a saved edit that is handed back after a tab's crash (in the editor's manual), and one slow clock of five (now a limit in the promises, which makes those read weaker).
-A small import at two sites still makes its shapes twice, and that is now a problem on the list.
+A small import at two sites still makes its shapes twice, and that is now a problem on the list. Its script still fails.
+A step of over 256 MiB is read only if an administrator asks. Its test now wants that, where it wanted the step read unasked.
+Three fresh seeds failed untraced, and were in no list: 2000310155 and 2300310520, in which a clone lacks its own saved edits, and 2200310455, in which a `sync` does not end.
 
 | said to have no fix | do I agree? |
 |---|---|
@@ -62,10 +65,13 @@ These are not gated, and are safe:
 | The arbiter rejects two freezes that disagree on a deleted shape, and holds a cut for any deposit | Its ruling carries the result |
 | A trace finds a definition that ended before its verdict | Settlement applies definitions as accepted, so it has none such, unless a seed brought one |
 | A remembered lost write counts as 96 bytes | That is the size that it had on 64-bit machines |
+| An edit that a cut's steps bring late is no sign of a fork | The list of forked writers is no part of the settled state |
 | Overdue writes are listed by writer | At level 7 the earliest still decides |
 | A request for a spool names fewer streams | The supplier expands neither vector |
 
+This reading missed a fault at the raise itself, which seed 3771 showed: batches from before it were not counted among a cut's stragglers. It is fixed.
+
 Two gaps remain while a cluster is at level 7:
 
-- **A branch passes both gates.** `edit_branch` checks an empty request, and its view does not know the level. So a step can have `hypot`, or change an attribute's type. A program of 0.5.0 cannot lay that step, so it shows the branch without it. One of 0.6.0 cannot publish it until the level is raised.
+- **A branch's view does not know the level.** So a step can change an attribute's type. A program of 0.5.0 cannot lay that step, and shows the branch without it. One of 0.6.0 cannot publish it until the level is raised. A copy's step could have `hypot` too, which is now refused.
 - **Servers must agree on a release's count of problems.** 0.6.0 lists more kinds, so such a layout's release is refused as `mismatch` while any server runs 0.5.0. The last upgrade had the same fault. Leaving the count out of what is compared would end it from the next one on.
