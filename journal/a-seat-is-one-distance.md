@@ -44,6 +44,7 @@ Old piping has no ranks, and writing them at the upgrade would change digests. S
 ## Facing
 
 The facing says which size is the length, so the three are written together. With the size alone, a new length that was typed during a colleague's turn became the width. Now the later edit wins whole, and at worst the fitting lies across its pipe, which is listed. The price is that two people who change its width and height at once conflict.
+The guess for an old fitting was first tested on straight valves alone. A tee of 0.5.0 is tied to its main and to its branch, which weighed the same, so it had no guess, and a three-way valve's went by its size. A paste or a turn made a tee of 40 mm come off by 16, with no problem. The pipe that one was put on now decides, unless it is square, where the guess would only turn its symbol.
 Turning a seated fitting alone was first allowed, and listed. It is refused instead, since all that it could be for is done by a mirror.
 
 A fitting that leads nowhere was first listed whatever its kind. Generated ships end their branches in blind flanges, and the manual's first example is a sea chest on one pipe, so that would have stopped sound releases. Only tees, and fittings that were put on a pipe, must lead on.

@@ -50,10 +50,17 @@ impl Plant<'_> {
             || self.body(fitting).map(|it| usize::from((it.size()[1] > it.size()[0]) != (kind == "flange")));
         (is_fitting(kind) && kind != "pump").then_some(())?;
         self.stated_facing(fitting).or_else(|| match kind {
-            "tee" => self.flow_by_pipes(fitting, pipes),
+            "tee" => self.length_by_seat(fitting, pipes).or_else(|| self.flow_by_pipes(fitting, pipes)),
             _ if self.is_straight(fitting) => self.flow_by_pipes(fitting, pipes).or_else(by_size),
-            _ => by_size(),
+            _ => self.length_by_seat(fitting, pipes).or_else(by_size),
         })
+    }
+
+    /// The axis of the pipe that a tee or a bent valve was put on, if its length depends on which way it faces.
+    fn length_by_seat(self, fitting: u32, pipes: &[u32]) -> Option<usize> {
+        let [width, height] = self.body(fitting)?.size();
+        let seat = self.raw().shape_named(self.mount_of(Part::fitting(fitting))?)?;
+        Some(self.line(seat).filter(|_| width != height && pipes.contains(&seat))?.major_axis())
     }
 
     /// The axis of a straight valve or a flange.

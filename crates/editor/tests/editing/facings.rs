@@ -37,7 +37,20 @@ impl Desk {
     }
 }
 
-/// Each kind of fitting on `P`, and one from an earlier release.
+/// A tee of the same sizes, as 0.5.0 put it on the junction of `P` and a branch.
+const OLD_TEE: [&str; 9] = [
+    r#"{"shape":"C","kind":"tank","x":100,"y":800,"w":400,"h":400}"#,
+    r#"{"shape":"R","kind":"pipe","x1":300,"y1":800,"x2":300,"bore":50,"start_on":"C","end_on":"P"}"#,
+    r#"{"shape":"T","kind":"tee","x":270,"y":-90,"w":60,"h":180,"sits_on":"P"}"#,
+    r#"{"constraint":"c1","eq":"R.y2 = P.y1"}"#,
+    r#"{"constraint":"c2","eq":"R.x2 = R.x1"}"#,
+    r#"{"constraint":"c3","eq":"T.cx = R.x1"}"#,
+    r#"{"constraint":"c4","eq":"T.cy = P.y1","adjust":["T.y"]}"#,
+    r#"{"constraint":"c5","eq":"R.x1 = C.cx"}"#,
+    r#"{"constraint":"c6","eq":"R.y1 = C.y"}"#,
+];
+
+/// Each kind of fitting on `P`, and those from an earlier release.
 fn stubby_fittings() -> impl Iterator<Item = (Desk, String)> {
     let drawn = ["valve", "flange", "tee", "three-way"].into_iter().map(|kind| {
         let mut desk = two_pipes(&[]);
@@ -45,7 +58,21 @@ fn stubby_fittings() -> impl Iterator<Item = (Desk, String)> {
         assert!(kind != "three-way" || desk.set(&fitting, "valve_type", kind));
         (desk, fitting)
     });
-    drawn.chain([(two_pipes(&OLD_VALVE), "V".into())])
+    let mut three_way = two_pipes(&OLD_VALVE);
+    three_way.edit(json!({"op": "set", "values": {"V.valve_type": "three-way"}}));
+    drawn.chain([(two_pipes(&OLD_VALVE), "V".into()), (three_way, "V".into())])
+}
+
+#[test]
+fn an_old_tee_at_a_junction_keeps_its_length() {
+    let mut desk = two_pipes(&OLD_TEE);
+    desk.select(&["T"]);
+    let text = desk.run("copy");
+    desk.call("paste", json!({"text": text, "at": [3000, 500]}));
+    assert_eq!((desk.taken_off("Q"), desk.wrongs()), (60.0, vec![]));
+    desk.select(&["T"]);
+    assert!(!desk.turn("clockwise"));
+    assert_eq!((desk.taken_off("P"), desk.wrongs()), (60.0, vec![]));
 }
 
 #[test]
