@@ -201,3 +201,19 @@ fn a_frozen_branch_that_has_no_rank_is_watched_by_a_check() {
         assert_eq!(desk.wrongs(), ["R has changed places on P"][..wrongs], "{end}");
     }
 }
+
+#[test]
+#[should_panic(expected = "in silence")]
+fn two_harmless_edits_that_cross_a_frozen_branch_with_no_rank_are_watched() {
+    let mut ana = two_pipes(&[&OLD_VALVE[..], &OLD_BRANCH].concat());
+    ana.edit(json!({"op": "freeze", "freeze": "F", "shapes": ["R"]}));
+    ana.judge();
+    ana.host.edits.clear();
+    let mut ben = ana.colleague();
+    assert!(ana.set("P", "x2", "1400") && ben.set("P", "x1", "400"));
+    assert!(ana.wrongs().is_empty() && ben.wrongs().is_empty());
+    ana.exchange(&mut ben);
+    let [valve, branch] = ana.mm(["V.cx", "R.x1"]);
+    assert!(valve > branch);
+    assert!(!ana.wrongs().is_empty(), "the valve has passed the branch in silence");
+}
