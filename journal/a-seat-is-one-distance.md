@@ -58,6 +58,8 @@ The test makes fittings whose sizes tell their length, lets two people paste, tu
 - Writing the facing and sizes in an undo overrode a size whose tie the same undo brought back. The test of one person's undos found that.
 - A branch that had slid off its pipe was not counted when a valve was ranked, and came back out of order. It now stays a guest.
 
+Beyond the test's 150 seeds, 499 and 729 still fail, and both seem to be the ruler's doing. In 499 a pipe ends inside a tee, off its middle, and the ruler takes nothing off. In 729 the ruler takes 90 mm off a pipe's end, probably for a spare flange that lies across it untied.
+
 A tester then froze a branch of old piping, and the valve slid through it as before: a frozen shape cannot take a rank. A gesture that leads something past such a guest now adds a check, which is broken. The same tester took back the first ranks, which had a row of their own in the activity, and so cleared a problem. They are now part of their gesture, and a take-back leaves them.
 
 ## What it costs
