@@ -1,6 +1,6 @@
 # A sweep with the new dice
 
-`loft-sim run --every-family`, from place 200,000, at several commits of 0.6.0. Six of the first 12,600 seeds failed `Inbox`, before [writes ended with their person's next](../a-write-ends-with-its-persons-next.md). Two later ones had other causes.
+`loft-sim run --every-family`, from place 200,000, at several commits of 0.6.0. Six of the first 12,600 seeds failed `Inbox`, before [writes ended with their person's next](../a-write-ends-with-its-persons-next.md). Three later ones had other causes.
 
 ## An honest writer was blamed for a fork
 
@@ -27,3 +27,8 @@ The layout was right, since such an edit is replayed. But three such proofs in a
 The check was not widened, so this seed still fails.
 
 **Test.** `a_mending_of_a_freeze_that_was_thawed_moves_nothing_in_the_next`, which is expected to fail.
+
+## A clone's folder loses sight of deposits: open
+
+In 3999200483, at `2c2e6ee5` and `08bef3ca`, a run opened on a clone's folder, offline, with one of the clone's edits unsaved. It wrote twice to the shape that this edit had made, and all three were saved `unseen` at another site.
+A second later its layout lacked those writes. The run stops there, so whether they come back is not known. It is not traced, and has no scenario.
