@@ -1,6 +1,6 @@
 # A sweep with the new dice
 
-`loft-sim run --every-family`, from place 200,000, at several commits of 0.6.0. Six of the first 12,600 seeds failed `Inbox`, before [writes ended with their person's next](../a-write-ends-with-its-persons-next.md). Three later ones had other causes.
+`loft-sim run --every-family`, from place 200,000, at several commits of 0.6.0. It ran 21,700 seeds. Six of the first 12,600 failed `Inbox`, before [writes ended with their person's next](../a-write-ends-with-its-persons-next.md). Four later ones had other causes.
 
 ## An honest writer was blamed for a fork
 
@@ -32,3 +32,9 @@ The check was not widened, so this seed still fails.
 
 In 3999200483, at `2c2e6ee5` and `08bef3ca`, a run opened on a clone's folder, offline, with one of the clone's edits unsaved. It wrote twice to the shape that this edit had made, and all three were saved `unseen` at another site.
 A second later its layout lacked those writes. The run stops there, so whether they come back is not known. It is not traced, and has no scenario.
+
+## A hold that does not end: open
+
+In 2200200654, at `08bef3ca`, two servers of three woke while the third was dead for good, and some copies had edits from 2,668 s ahead. Those were held for the whole minute, so a `sync` did not end.
+That is the price of [holding early edits while the time is in doubt](whoever-may-have-forgotten.md): before, they were handed back. I read from the transcript that the two clocks disagreed, and did not print them.
+The check was not widened. The next thing to try is to hold only an edit that some heard clock bears out. Where one does, the case looks just like a slow clock beside a right one.
