@@ -1,6 +1,6 @@
 # A reading of the tests that changed for level 8
 
-A model that wrote none of these changes read them, from `5b66cad1` to `b6b3a58d`. It asked three things: is each changed test as strict as it was, did a promise get weaker, and can 0.5.0 and 0.6.0 settle one log differently?
+A model that wrote none of these changes read them, from `5b66cad1` to `ed444f82`. It asked three things: is each changed test as strict as it was, did a promise get weaker, and can 0.5.0 and 0.6.0 settle one log differently?
 **It is from reading.** Only three scripts of `tests/faults/open` were run: two no longer showed their bugs, and were deleted.
 
 ## Tests that became weaker
@@ -37,11 +37,11 @@ A model that wrote none of these changes read them, from `5b66cad1` to `b6b3a58d
 
 ## The promises
 
-Promise 2 lost its exception, and is stronger. Every line of 0.5.0's known issues is fixed with a test, or is stated in the README, the waits, the promises, the manual or the changelog. Each line of the README has a test that is expected to fail, but for one that it marks: an old fitting that is restored onto a mirrored pipe.
+Promise 2 lost its exception, and is stronger. Every line of 0.5.0's known issues is fixed with a test, or is stated in the README, the waits, the promises, the manual or the changelog. Each line of the README has a test that is expected to fail, but for one that it marks: an untraced run in which a clone's folder lost sight of its deposits.
 Two wrong answers left the README though they still show: a saved edit that is handed back after a tab's crash (in the editor's manual), and one slow clock of five (now a limit in the promises, which makes those read weaker).
 A small import at two sites still makes its shapes twice, and that is now a problem on the list. Its script still fails.
 A step of over 256 MiB is read only if an administrator asks. Its test now wants that, where it wanted the step read unasked.
-Three fresh seeds failed untraced, and were in no list: 2000310155 and 2300310520, in which a clone lacks its own saved edits, and 2200310455, in which a `sync` does not end.
+Three fresh seeds of `4e3ed7ed` or soon after failed, and were not traced: 2000310155 and 2300310520, in which a copy lacks its own saved edits, and 2200310455, in which a `sync` does not end.
 
 | said to have no fix | do I agree? |
 |---|---|
