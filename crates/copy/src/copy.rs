@@ -47,8 +47,7 @@ pub struct LocalCopy {
     pub(crate) outbox: Outbox,
     pub(crate) own: Own,
     author: Author,
-    /// The number of the last edit's gesture.
-    last_gesture: Option<u32>,
+    streak: crate::streak::Streak,
     pub(crate) on_branch: Option<Box<crate::branch::OnBranch>>,
     pub(crate) shelving: crate::shelving::Shelving,
     pub(crate) inbox: Inbox,
@@ -126,7 +125,7 @@ impl LocalCopy {
             shelving: crate::shelving::Shelving::new(outbox.writers()),
             outbox,
             author: Author::default(),
-            last_gesture: None,
+            streak: Default::default(),
             on_branch: None,
             inbox: Inbox::new(config.inbox_user()),
             telling: Telling::default(),
@@ -188,9 +187,7 @@ impl LocalCopy {
         let author = |layout: &mut Layout| self.author.edit(layout, stamp, request, sight);
         let mut authored =
             self.layout.authoring_at_level_7(self.level < loft_wire::Level::ONE_VALUE, author)?;
-        // A gesture's later steps mostly replace its own.
-        let gesture = authored.edit.gesture().map(|it| it.number);
-        let goes_on = std::mem::replace(&mut self.last_gesture, gesture) == gesture && gesture.is_some();
+        let goes_on = self.streak.goes_on_with(&authored.edit, self.syncs.last_id());
         if self.level >= loft_wire::Level::RULINGS_HAD
             && (!goes_on || authored.edit.named_of_others().next().is_some())
         {

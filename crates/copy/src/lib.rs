@@ -49,6 +49,7 @@ mod send;
 mod shelving;
 mod state;
 mod stored;
+mod streak;
 mod syncs;
 mod telling;
 mod twins;
