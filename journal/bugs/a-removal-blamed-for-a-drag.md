@@ -47,3 +47,6 @@ a gesture that turns the constraint round has its keep on another attribute, whi
 **Still open.** There can be as many shares as removals times gestures, so a cut does a fixed amount of this work, counted alike on every server. That was not timed.
 Nor are overdue ties and removals taken back: that would free and reuse handles in the layout whose keeps decide values. `so_do_two_offline_ties` is expected to fail. In both cases one edit is named for the sum, as before.
 Taking that one back asks if a corrected keep went a distance that nothing else of the change did.
+
+**It did change values, at first.** The shares are worked out in the layout whose keeps count, by steps that are then reversed. A shape's first value was taken back to "unwritten", which the layout stores under a priority of its own, so the reverse step did not know it and did nothing.
+Later keeps of that replay were then from a 0, and in seed 2725 a removal stopped the server. I first took it for a stale handle, and a guard there made the seed pass while the keeps stayed wrong. The reverse step now goes by the priority that was stored.

@@ -38,3 +38,13 @@ A second later its layout lacked those writes. The run stops there, so whether t
 In 2200200654, at `08bef3ca`, two servers of three woke while the third was dead for good, and some copies had edits from 2,668 s ahead. Those were held for the whole minute, so a `sync` did not end.
 That is the price of [holding early edits while the time is in doubt](whoever-may-have-forgotten.md): before, they were handed back. I read from the transcript that the two clocks disagreed, and did not print them.
 The check was not widened. The next thing to try is to hold only an edit that some heard clock bears out. Where one does, the case looks just like a slow clock beside a right one.
+
+## Not traced
+
+Another 8,000 seeds, from place 310,000, were run for the notices. Three failed other checks, at about `4e3ed7ed`. None has a scenario.
+
+| seed | check |
+|---|---|
+| 2000310155 | `Order`: a copy opened apart without four of its own saved edits |
+| 2300310520 | `Order`: a running copy no longer showed two of its own saved edits |
+| 2200310455 | `Liveness`: a copy was not synced a minute after the last fault |

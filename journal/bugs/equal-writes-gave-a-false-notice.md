@@ -42,4 +42,7 @@ The first failed because it guessed that the author had the earlier write. So th
 Settlement notes the ruling that cut each open write. An edit that names a write, or replaces its own, also gives up the earlier equal ones that it had by that proof. The two turns that undid the first fix are told, since Ben had no ruling with Ann's.
 An undo or a take-back says nothing, since its author means only their own write to go. Nor do a drag's later steps, unless they name a colleague's write. Only shapes that have had two equal open writes are looked at.
 
+**It cost more than its bytes suggest,** probably since the count changes with every ruling, which defeats the packing of an edit against its writer's last. In the simulator a line of 1 Mbit/s at the peak went from under 200 ms at p99 to 289,
+which only the whole test run showed. An edit that writes the same attributes as its copy's last, within 100 ms and with no `sync` between, now says nothing either. Letting a definition end such a streak still failed the test at 0.3 Mbit/s.
+
 **Still open,** each with a test that is expected to fail. Somebody who had both writes, but not yet their ruling, causes the notice: that is a second or two, or as long as a site is cut off. And so does a group that was brought to one place from two ends.

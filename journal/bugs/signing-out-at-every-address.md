@@ -18,7 +18,7 @@ a second. A sign-in through the provider at another address ends in the same way
 
 **Unrelated hosts,** such as two IP addresses, share no cookie. For those the tab is sent through their pages after all. We had turned that down because a signed-out page would redirect wherever its address
 says. It need not redirect: it steps back in the tab's history, and the list of hosts stays with the page that signed out. The address names the cluster, which only its users know, so a stranger's link signs nobody out.
-Hosts are asked first, so one that is down costs 2 s and no error page. It is missed, and nothing in a browser can reach it.
+Hosts are asked first, so one that is down costs 2 s and no error page. It is missed. A second reader holds that trading a pasted token for one that the cluster can end would reach it, so that is a known issue.
 
 **Cost.** Loft now sets a cookie. It holds a time and no secret.
 

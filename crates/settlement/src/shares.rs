@@ -176,7 +176,8 @@ impl Step {
                 let (back, field) = (layout.raw().typed(attr, raw), layout.raw().place(attr).1.clone());
                 let raw = layout.raw_mut().raw_value(&field, &value);
                 layout.raw_mut().set_write(attr, raw, priority);
-                Some(Self::Write { attr, of: priority, to: (of, back) })
+                // What is unwritten is stored under another priority.
+                Some(Self::Write { attr, of: layout.raw().solver().written(attr).1, to: (of, back) })
             }
             Self::Keep { attr, to } => {
                 let back = layout.raw().slot(attr);

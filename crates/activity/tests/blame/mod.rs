@@ -158,6 +158,22 @@ fn two_that_are_both_behind_it_share_the_move() {
     assert_eq!(changes.map(|it| yard.distance(it, "B")), [30, 5], "one is named for all of it");
 }
 
+#[test]
+fn sharing_one_keep_with_a_shapes_first_value_leaves_the_next_keep_right() {
+    let mut yard = with_row("A.x", 1);
+    let tie = r#"{"op":"batch","edits":[{"op":"create","shape":"P","kind":"box","x":7},
+        {"op":"set","values":{"P.x":30}},
+        {"op":"define","constraint":"p","eq":"A.x = P.x"}]}"#;
+    let tie = parse_edit(tie).unwrap();
+    let offline = yard.live.clone().author(Writer::from_random(10), yard.tick(), &tie).unwrap().edit;
+    yard.play(1, REMOVE);
+    yard.play(1, r#"{"op":"remove","constraint":"s1"}"#);
+    yard.take(offline);
+    yard.cut();
+    let x = |shape| yard.live.shape(shape).unwrap().value("x");
+    assert_eq!(["B", "S1"].map(x), [180_000, 30_000].map(|it| Some(Value::Number(it))));
+}
+
 /// A known issue.
 #[test]
 #[should_panic(expected = "one is named for all of it")]
