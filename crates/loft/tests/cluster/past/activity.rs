@@ -106,12 +106,13 @@ fn a_follower_misses_nothing_across_a_restart_a_wipe_a_heal_and_an_overdue_edit(
 #[test]
 fn a_follower_finds_a_shape_that_has_its_id_back_under_no_other() {
     let cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
-    let (api, mut ann, mut ben) = (Api::at(&cluster, "a-1"), cluster.copy("a"), cluster.copy("a"));
-    ben.ask(json!({"op": "offline"}), "offline");
-    ann.save_box("V1", 1);
-    ben.edit(json!({"op": "create", "shape": "V1", "kind": "box", "x": 2}));
-    ben.ask(json!({"op": "online"}), "online");
-    ben.sync();
+    let (api, mut ann) = (Api::at(&cluster, "a-1"), cluster.copy("a"));
+    ann.ask(json!({"op": "offline"}), "offline");
+    ann.edit(json!({"op": "create", "shape": "V1", "kind": "box", "x": 1}));
+    // A copy that was open already could date its edit before hers, by as long as its server's time took to reach it.
+    cluster.copy("a").save_box("V1", 2);
+    ann.ask(json!({"op": "online"}), "online");
+    ann.sync();
     let cursor = api.get("changes?sync=true")["cursor"].take();
     ann.save(json!({"op": "delete", "shape": "V1"}));
     let named = api.get(&format!("changes?sync=true&cursor={}", cursor.as_str().unwrap()))["shapes"].take();
