@@ -35,3 +35,8 @@ a ruling that seals copies the table, a run's first trimming lists every stream,
 
 A first trial had 15 days' past, 2,000 shapes and 300 edits a second, in a debug build on a machine at a load of 120. By turns, a server took 158, 179 and 176 ms a second when new, and 178, 191 and 193 when aged.
 That is 7 to 12% more. In an earlier profile, 3% of an aged server was the vectors' assertions, which a release build leaves out, and 1% the writers' maps. The rest was not traced.
+
+## A whole year, on an idle machine
+
+With 32,851 streams and 397,852 writers, on a release build, a server took 10% and 2% more processor time than a new one, and 38% and 28% more memory. The p99 was 2.4 ms more in one run and 0.5 less in the other. Both ended on one digest.
+Ageing was guessed at five minutes and took about ten, so the limit of 13 that was set for the whole ended it before a third pair. Where the memory goes was not measured.
