@@ -21,7 +21,7 @@ with Cluster("--servers", "1", "--allow-faults", "--disk-budget-mb", "1") as clu
     with cluster.paused("c-1"):
         if not CONTROL:
             print(json.dumps({"id": "s", "op": "sync"}), file=ann.process.stdin, flush=True)
-        time.sleep(1)
+        time.sleep(4)
         cluster.cut(("b", "a"), ("b", "c"))
         time.sleep(1)
         given(ben.saved(ben.edit("remove", constraint="tie")), "site b does not save")
