@@ -28,10 +28,10 @@ The check was not widened, so this seed still fails.
 
 **Test.** `a_mending_of_a_freeze_that_was_thawed_moves_nothing_in_the_next`, which is expected to fail.
 
-## A clone's folder loses sight of deposits: open
+## A clone's folder loses sight of deposits
 
 In 3999200483, at `2c2e6ee5` and `08bef3ca`, a run opened on a clone's folder, offline, with one of the clone's edits unsaved. It wrote twice to the shape that this edit had made, and all three were saved `unseen` at another site.
-A second later its layout lacked those writes. The run stops there, so whether they come back is not known. It is not traced, and has no scenario.
+A second later its layout lacked those writes. It has been [traced and fixed](deposits-behind-a-twins-edits.md) since, with the two `Order` seeds below.
 
 ## A hold that does not end: open
 

@@ -21,7 +21,7 @@ const ELSEWHERE_PATIENCE: u64 = 8;
 const LOADING_PATIENCE_US: u64 = 2_500_000;
 /// After so long at another site, the copy tries its own again.
 const AWAY_US: u64 = 30_000_000;
-/// A node that has a deposit soon has it released. After so many pauses, what still seems to be lacking has been removed.
+/// A node that has a deposit soon has it released. After so many pauses, the copy [parts](crate::twins) from its twin.
 const MAX_REFUSED_SNAPSHOTS: u32 = 4;
 pub(crate) const HIDES_DEPOSIT: &str =
     "the server has a clone's edit in place of one that this copy has saved";
@@ -39,6 +39,8 @@ pub(crate) struct Depot {
 #[derive(Clone, Default)]
 pub(crate) struct Receipts {
     within: Vector,
+    /// What the next node must have. No edit rests on it, so it is in no journal.
+    pub(crate) awaited: Vector,
     refused_snapshots: u32,
 }
 
@@ -189,7 +191,7 @@ impl LocalCopy {
         }
     }
 
-    /// Fails if a layout has a twin's edit in place of a deposited one. The copy then keeps its own, and needs its deposits.
+    /// Fails if a layout may have a twin's edit in place of a deposited one. The copy then keeps its own, and awaits its deposits.
     pub(crate) fn check_deposits_in(
         &mut self,
         layout: &Layout,
@@ -198,7 +200,7 @@ impl LocalCopy {
         if self.receipts.refused_snapshots < MAX_REFUSED_SNAPSHOTS && self.would_hide_deposit(layout, writers)
         {
             self.receipts.refused_snapshots += 1;
-            self.needs.join(&self.receipts.within);
+            self.receipts.awaited.join(&self.receipts.within);
             return Err(HIDES_DEPOSIT.into());
         }
         self.receipts.refused_snapshots = 0;
@@ -209,9 +211,10 @@ impl LocalCopy {
         writers.iter().any(|&(writer, last)| {
             let covered = || self.outbox.open_up_to(writer, last.seq);
             let mut deposited = covered().take_while(|it| it.ticket <= self.outbox.deposited_ticket);
-            let has_twin = self.outbox.last_made(writer).is_some_and(|seq| seq < last.seq)
+            let may_have_twin = covered().last().is_some_and(|it| !it.is_saved_by(Evidence::Reached(last)))
                 || covered().any(|it| it.fate == Fate::Displaced || it.clashes_with(last));
-            has_twin && deposited.any(|it| !matches!(trace_in(layout, it), Trace::Found | Trace::Outranked))
+            may_have_twin
+                && deposited.any(|it| !matches!(trace_in(layout, it), Trace::Found | Trace::Outranked))
         })
     }
 

@@ -279,14 +279,17 @@ impl LocalCopy {
     /// Merges a patch in place, beside the unsaved edits.
     fn patch(&mut self, now_us: u64, item: &FeedItem, tally: &Tally) -> Result<(), Failure> {
         self.frames.finish(&mut self.layout);
+        let writers = self.connection().own.writers.clone();
+        // It takes a side of a fork that its maker lacked for deleted, so it is left out if that may be the own.
+        if writers.iter().any(|&(it, _)| self.proven_by(it, tally.writers.last(it.get())).is_none()) {
+            return Err(self.state.become_stale(Staleness::Overtaken));
+        }
         let states = self.layout.verdict_states();
-        // It takes a side of a fork that its maker lacked for deleted.
         self.syncs.mended_upto = 0;
         merge(&mut self.layout, None, &mut self.vector, item, Vec::new(), |_| {})
             .map_err(|failure| self.state.become_stale(Staleness::BadPatch(failure)))?;
         self.has_retired = true;
         self.keep_item(now_us, item);
-        let writers = self.connection().own.writers.clone();
         let reached =
             writers.iter().try_for_each(|(it, _)| self.reach(now_us, *it, tally.writers.last(it.get())));
         self.events.push_back(Event::Patched);
@@ -316,7 +319,7 @@ impl LocalCopy {
         let writers = self.connection().own.writers.clone();
         reload.iter().try_for_each(|it| self.check_deposits_in(&it.layout, &writers))?;
         reload.iter_mut().for_each(|reload| self.keep_loaded(now_us, reload));
-        self.needs = Vector::default();
+        (self.needs, self.receipts.awaited) = Default::default();
         match reload {
             Some(reload) => self.take_over(now_us, reload, writers)?,
             None => writers.into_iter().try_for_each(|(writer, last)| self.reach(now_us, writer, last))?,

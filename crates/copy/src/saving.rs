@@ -55,14 +55,20 @@ impl LocalCopy {
 
     /// Learns that the feed so far has a writer's edits up to `last`, which may not have come singly.
     pub(crate) fn reach(&mut self, now_us: u64, writer: Writer, last: Last) -> Result<(), Failure> {
-        let covered: Vec<_> = self.outbox.open_up_to(writer, last.seq).collect();
-        let Some(own) = covered.last() else { return Ok(()) };
-        if !own.is_saved_by(Evidence::Reached(last)) || covered.iter().any(|it| it.fate != Fate::Open) {
-            return self.reload_to_examine(Staleness::Overtaken);
+        match self.proven_by(writer, last) {
+            None => return self.reload_to_examine(Staleness::Overtaken),
+            Some(tickets) if tickets.is_empty() => {}
+            Some(tickets) => self.save(now_us, tickets),
         }
-        let tickets: Vec<u64> = covered.iter().map(|edit| edit.ticket).collect();
-        self.save(now_us, tickets);
         Ok(())
+    }
+
+    /// The tickets of a writer's open edits up to `last`, unless a twin's may have their numbers.
+    pub(crate) fn proven_by(&self, writer: Writer, last: Last) -> Option<Vec<u64>> {
+        let covered: Vec<_> = self.outbox.open_up_to(writer, last.seq).collect();
+        let is_proven = covered.last().is_none_or(|it| it.is_saved_by(Evidence::Reached(last)))
+            && covered.iter().all(|it| it.fate == Fate::Open);
+        is_proven.then(|| covered.iter().map(|edit| edit.ticket).collect())
     }
 
     pub(crate) fn save(&mut self, now_us: u64, tickets: impl IntoIterator<Item = u64>) {

@@ -23,9 +23,14 @@ impl LocalCopy {
         // A node that has answered needs no allowance for distance or a snapshot, and another may have what it lacks.
         let answered_us = connection.own.answered_us.filter(|_| connection.phase == Phase::Greeting);
         let lacking_us = answered_us
-            .filter(|_| self.needs != Vector::default() || self.offered().is_some())
+            .filter(|_| self.wanted_of_node() != Vector::default() || self.offered().is_some())
             .map(|since_us| since_us + self.config.stall_us * self.dialer.earned_patience());
         Some(lacking_us.map_or(deadline, |at_us| deadline.min((at_us, LACKS_EDITS))))
+    }
+
+    /// What a node must have beyond the layout's vector, to serve the copy.
+    fn wanted_of_node(&self) -> Vector {
+        joined(&self.needs, &self.receipts.awaited)
     }
 
     pub(crate) fn dial(&mut self, now_us: u64, server: usize, is_second: bool) -> Connection {
@@ -52,9 +57,9 @@ impl LocalCopy {
             .chain(own)
             .chain(self.insisted_on().iter().copied().filter(|it| !writers.contains(it)));
         let (have, needs) = if self.state.is_following() {
-            (Some(self.vector.clone()), self.needs.clone())
+            (Some(self.vector.clone()), self.wanted_of_node())
         } else {
-            (self.offered().cloned(), joined(&self.vector, &self.needs))
+            (self.offered().cloned(), joined(&self.vector, &self.wanted_of_node()))
         };
         let hello = Hello {
             secret: self.config.secret.clone(),

@@ -7,7 +7,7 @@
 //! |---|---|
 //! | the layout shows the edit or a later one, or the servers' last edit of that writer has the print of one of those | saved, but after a sync if a twin may be hiding it |
 //! | the journal skips a later one, which its run had been told was saved | saved |
-//! | a sign of a twin: an edit that the layout lacks or the feed has displaced, or a last edit that does not fit | unconfirmed after a sync, with all later ones of that writer |
+//! | a sign of a twin: an edit that the layout lacks or the feed has displaced, a deposit that has left no trace, or a last edit that does not fit | unconfirmed after a sync, with all later ones of that writer |
 //! | a stored copy has the number and time of the last, and no print | open, until a node is asked |
 //! | none of these: its writer has gone on in another run | unconfirmed |
 //!
@@ -118,10 +118,11 @@ impl LocalCopy {
         Ok(())
     }
 
-    /// Whether an edit shows until the parting ends, though a twin's has its number. An earlier run may have
-    /// [deposited](crate::depot) it, and so called it saved.
+    /// Whether an edit shows until the parting ends, though a twin's has its number. That is one which this run has
+    /// [deposited](crate::depot), and so called saved, or which an earlier run may have.
     pub(crate) fn shows_beside_twin(&self, ticket: u64) -> bool {
-        self.parting == Parting::Waiting && self.outbox.get(ticket).is_restored
+        self.parting == Parting::Waiting
+            && (ticket <= self.outbox.deposited_ticket || self.outbox.get(ticket).is_restored)
     }
 
     fn findings(&self, writer: Writer, last: Last, is_settled: bool) -> Findings {
@@ -132,8 +133,12 @@ impl LocalCopy {
             || self.outbox.last_made(writer).is_some_and(|seq| seq < last.seq)
             || traces.contains(&Trace::Displaced);
         let is_contested = has_twin || covered.iter().any(|edit| edit.fate == Fate::Displaced);
-        let may_have_twin = is_contested || traces.contains(&Trace::Lacking);
         let fits = newest.is_saved_by(Evidence::Reached(last));
+        let mut deposits =
+            covered.iter().zip(&traces).filter(|it| it.0.ticket <= self.outbox.deposited_ticket);
+        let may_have_twin = is_contested
+            || traces.contains(&Trace::Lacking)
+            || !fits && deposits.any(|(_, &trace)| trace == Trace::Gone);
         // A stored copy may lack a print that a node has.
         let awaits_node = fits && last.print.is_none() && self.connection.is_none();
         let is_last = fits && !awaits_node && (last.print.is_some() || !may_have_twin);

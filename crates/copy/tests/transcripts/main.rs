@@ -2,6 +2,7 @@
 
 mod aside;
 mod clocks;
+mod deposits;
 mod failover;
 mod journal;
 mod losses;

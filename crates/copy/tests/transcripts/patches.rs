@@ -5,11 +5,10 @@ use loft_wire::{FeedItem, Last, Tally, ToCopy, Writers};
 
 use crate::script::{Script, define, set};
 
-fn patch(script: &Script, patch: Vec<u8>) -> ToCopy {
-    let writer = script.copy.writer();
-    let last =
-        Last { seq: script.saved.last_seq(writer), time_us: script.saved.last_time(writer), print: None };
-    let writers = Writers([(writer.get(), last)].into_iter().collect());
+pub fn patch(script: &Script, patch: Vec<u8>) -> ToCopy {
+    let lasts = script.saved.last_edits();
+    let writers =
+        Writers(lasts.map(|(it, seq, time_us)| (it.get(), Last { seq, time_us, print: None })).collect());
     let tally = Box::new(Tally { vector: script.vector.clone(), writers, ..Tally::default() });
     ToCopy::Feed(vec![FeedItem::Patch { tally, retires: false, patch: patch.into() }])
 }

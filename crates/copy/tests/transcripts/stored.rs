@@ -8,7 +8,7 @@ use crate::script::{HOUR_US, STREAM, Script, set};
 use crate::twins::create;
 
 /// A run that has stored the layout, and has then saved a move of a colleague's new shape.
-fn worked() -> Script {
+pub fn worked() -> Script {
     let mut script = Script::dialling(|_| {});
     script.resume("yard", 1);
     script.serve();
