@@ -34,9 +34,21 @@ A seeded test mixes freezes and thaws into random edits, and compares what is pu
 
 We first took 6,040 for a limit that a live freeze has too. Printing the published requests showed otherwise.
 
-**Left.** Over 1,000 pins still go into one `set`, as a wide move's writes do, since each single write may solve the whole group again. That cost was not measured.
-Of 30,000 seeds only 13,031 fails. A frozen term of a sum gives way in the trial by less than a micrometre, so its pin seems not to have strayed, and the term that gave way for the author stays.
-Writing every pin would mend that, at the cost in the first table. Better would be to ask the solver which pins give way to a sum.
+Two faults outlasted those rules.
+
+**Seed 13,031.** A frozen term of a sum gave way in the trial by less than a micrometre, so its pin seemed not to have strayed, and the term that gave way for the author stayed.
+Values were the wrong thing to compare. The plan is greedy, so the trial has the author's plan exactly when no pin follows a source that has none. A pin now also strays if it is the first on the way from such a source
+(`Layout::first_followers`). Only the first is written, so a block that hangs on one free shape costs one write.
+
+**A thaw of over 1,000 pins** went into one `set`, for fear that each single write would solve the whole group again. Nobody had measured that, and it does not. They are now written one by one.
+These times are for freezing boxes in a random order, thawing, shelving, comparing twice and publishing, once each, in the test profile on a busy machine:
+
+| ties | 2,000 boxes | 8,000 | 20,000 |
+|---|--:|--:|--:|
+| a chain of gaps | 0.3 s | | 3.6 s |
+| a random tree of gaps | 0.3 s | | 7.0 s |
+| a chain of sums | 0.3 s | 1.3 s | |
+| a random tree of sums | 0.4 s | 2.0 s | |
 
 Publishing still asks before it leaves a tie of a frozen shape, as for any branch.
 

@@ -64,14 +64,18 @@ impl Pins {
         self.is_stirred |= matches!(part, Part::Write(_) | Part::Tie(_));
     }
 
-    /// The pins that can be written and do not show, the strongest first. `line_of` gives a shape's origin.
+    /// The pins that can be written and do not show, or follow what would give way to them, the strongest first. `line_of`
+    /// gives a shape's origin.
     pub fn strayed(&self, line_of: impl Fn(Id) -> Id) -> Vec<Pin> {
         let (layout, mut holds) = (&self.trial.layout, self.trial.layout.holds());
+        let attribute = |(shape, field, _): &Pin| attribute_of(find(layout, line_of(*shape))?, field);
+        let followers = layout.first_followers(self.held.values().flatten().filter_map(attribute));
         let has_strayed = |(shape, field, value): &&Pin| {
             find(layout, line_of(*shape)).is_some_and(|found| {
                 let attribute = attribute_of(found, field);
                 *value != Value::Error
                     && (attribute.map_or_else(|| value_of(found, field), |it| it.value()) != *value
+                        || attribute.is_some_and(|it| followers.contains(&it.attr()))
                         || self.due.contains(&(line_of(*shape), field.clone())))
                     && attribute.is_none_or(|it| holds.on(it.attr()) == Hold::Free)
             })

@@ -158,7 +158,7 @@ impl Shelf<'_> {
                 writes.iter().for_each(|it| _ = pins.due.remove(&(it.shape.1, it.field.clone())));
             }
             // In one `set`, those that were sources would outrank the others.
-            if in_order && writes.len() <= WIDE_OPS {
+            if in_order {
                 writes.into_iter().rev().for_each(|it| self.push(Part::Write(vec![it])));
             } else if !writes.is_empty() {
                 self.push(Part::Write(writes));

@@ -81,7 +81,6 @@ fn a_frozen_value_that_a_tie_rounds_is_published_to_the_micrometre() {
 }
 
 #[test]
-#[should_panic(expected = "B.y Number(")]
 fn a_sum_gives_way_as_its_author_saw_though_the_frozen_term_would_move_by_under_a_micrometre() {
     let edits = r#"{"op":"freeze","freeze":"F","shapes":["A"]}
         {"op":"define","constraint":"mid","eq":"A.y = (B.y + C.y) / 3"}
@@ -111,7 +110,6 @@ fn after_a_shelved_thaw_the_same_term_of_a_sum_gives_way() {
 }
 
 #[test]
-#[should_panic(expected = "another term gave way")]
 fn so_it_does_after_a_thaw_of_over_1_000_values() {
     publish_a_sum_after_a_thaw(200);
 }
@@ -130,7 +128,7 @@ fn a_shelved_freeze_keeps_the_value_that_it_saw_in_a_colleagues_shelved_edit() {
 #[test]
 fn shelved_edits_among_freezes_and_thaws_are_published_as_they_were_made() {
     let mut compared = 0;
-    for seed in seeds(600).chain([6_040, 17_971]) {
+    for seed in seeds(600).chain([6_040, 13_031, 17_971]) {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         let mut desk = Desk::on(random_layout(random));
         let freeze_one = |layout: &Layout, name, random: &mut ChaCha8Rng| {

@@ -154,6 +154,30 @@ impl Layout {
         sources.map(|attr| self.attribute_view(attr)).collect()
     }
 
+    /// Those of some attributes that are the first among them to follow a source which is not among them, and has no pin.
+    pub fn first_followers<'a>(
+        &self,
+        attributes: impl Iterator<Item = AttributeView<'a>>,
+    ) -> FxHashSet<Attr> {
+        let (solver, mut flow) = (&self.solver, self.solver.flow());
+        let among = FxHashSet::from_iter(attributes.filter_map(|it| solver.cell(it.attr)));
+        let mut followers = FxHashMap::<Attr, Vec<Attr>>::default();
+        for con in flow.way_to(among.iter().copied()) {
+            let (output, terms) = (flow.output(con), solver.terms(con).take(solver.adjustable(con)));
+            for input in terms.filter(|it| *it != output && !among.contains(it)) {
+                followers.entry(input).or_default().push(output);
+            }
+        }
+        let leads = |&attr: &Attr| solver.is_source(attr) && solver.pin(attr).is_none();
+        let (mut stack, mut first) =
+            (Vec::from_iter(followers.keys().copied().filter(leads)), FxHashSet::default());
+        while let Some(attr) = stack.pop() {
+            first.extend(among.get(&attr));
+            stack.extend(followers.remove(&attr).into_iter().flatten());
+        }
+        first
+    }
+
     /// For each of these attributes, the greatest rating among the constraints and freezes that make it give way, if any has one.
     pub fn greatest_behind<'a>(
         &'a self,
