@@ -2,6 +2,7 @@
 
 use loft_wire::Level;
 
+use crate::branch::Lag;
 use crate::connection::Failure;
 use crate::{Event, LocalCopy};
 
@@ -15,7 +16,15 @@ impl LocalCopy {
         if level > self.level.max(Level::own()) {
             self.events.push_back(Event::Outdated);
         }
-        self.level = self.level.max(level);
+        if level > self.level {
+            self.level = level;
+            self.outdate_branch(Lag::Great);
+        }
+    }
+
+    /// What [`authoring_at_level_7`](loft_layout::Layout::authoring_at_level_7) must be told, for an edit or a branch's view.
+    pub(crate) fn may_be_at_level_7(&self) -> bool {
+        self.level < Level::ONE_VALUE
     }
 
     /// What an outdated copy cannot read, no other node will put differently.

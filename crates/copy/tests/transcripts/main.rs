@@ -1,6 +1,7 @@
 //! Scenarios for one copy. The test plays the servers, and checks the transcript of what the copy does.
 
 mod aside;
+mod branches;
 mod clocks;
 mod deposits;
 mod failover;
