@@ -7,7 +7,7 @@ A model that wrote none of these changes read them, from `5b66cad1` to `ed444f82
 
 | test | what it no longer holds | why it matters |
 |---|---|---|
-| `an_upgrade_ends_the_pins…`, deleted with level 6 | That a node ends a pin whose tie is gone, and does not while the layout is archived | The code stays, in `Live::sweep`, and the same guard now also holds back a mending. No test reaches it. It needs a stored sample with such a pin |
+| `an_upgrade_ends_the_pins…`, deleted with level 6 | That a node ends a pin whose tie is gone, and does not while the layout is archived | The code stays, in `Live::sweep`, and the same guard now also holds back a mending. No test reached it. `api/tests/api/sweeping.rs` has since been added |
 | `at_level_6_a_busy_partition…`, deleted | That a cut of level 6 drops the same steps as 0.4.0 did | That branch stays for old logs, and no test makes a `ReplacedTooMuch` |
 | The simulator's inbox rule | Either answer passes for an equal write that was displaced (`is_displaced_echo`), for a name in a moved edit that had a verdict (`is_in_doubt`), and for a line that level 7 began | A false notice of the first kind is caught only by the scripts in `settlement/tests/lost.rs`. The second is a known issue. The old excuse for moved edits went one way only |
 | The same, for two mendings | An entry may be hidden if it is a mending's rejected tie, or the renaming of any id that a mending gave | That is wider than the product's rule. `a_new_shape_that_loses_its_id_to_a_mending_is_still_told_of` covers the difference |
@@ -73,5 +73,5 @@ This reading missed a fault at the raise itself, which seed 3771 showed: batches
 
 Two gaps remain while a cluster is at level 7:
 
-- **A branch's view does not know the level.** So a step can change an attribute's type. A program of 0.5.0 cannot lay that step, and shows the branch without it. One of 0.6.0 cannot publish it until the level is raised. A copy's step could have `hypot` too, which is now refused.
+- **A branch's view does not know the level.** So a step can change an attribute's type. A program of 0.5.0 cannot lay that step, and shows the branch without it. One of 0.6.0 cannot publish it until the level is raised. A copy's step could have `hypot` too, which is now refused. Since then a copy lays its view at the level that it knows, and afresh when that rises.
 - **Servers must agree on a release's count of problems.** 0.6.0 lists more kinds, so such a layout's release is refused as `mismatch` while any server runs 0.5.0. The last upgrade had the same fault. Leaving the count out of what is compared would end it from the next one on.

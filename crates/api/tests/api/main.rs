@@ -6,3 +6,4 @@ mod publishing;
 mod reading;
 mod saving;
 mod server;
+mod sweeping;
