@@ -1206,7 +1206,7 @@ components:
       example: V1
     release: { name: name, in: path, required: true, schema: { $ref: "#/components/schemas/ReleaseName" } }
     branch: { name: branch, in: query, description: A branch to go by in place of the live layout., schema: { type: string } }
-    unlimited: { name: unlimited, in: query, description: "Also read steps of over 256 MiB, which release 0.4.0 could save. For administrators.", schema: { type: boolean } }
+    unlimited: { name: unlimited, in: query, description: "Also read steps of over 256 MiB, and those beyond a branch's first 512 MiB. For administrators.", schema: { type: boolean } }
     branchName: { name: name, in: path, required: true, schema: { type: string, maxLength: 64 } }
     freeze: { name: name, in: path, required: true, schema: { $ref: "#/components/schemas/Name" } }
     after:

@@ -28,4 +28,9 @@ The question that leaves such a step out says so. Until it is published, views o
 **Tests.** `a_step_of_over_256_mib_is_published_only_on_request`, and `only_an_administrator_has_steps_of_any_size_read`. Their step is padded, since a real one's backup has 4 MB.
 That was tried by hand: 0.4.0 replaced 17,000 texts of 16,000 bytes on a branch, and its backup was restored and published.
 
-**Left.** The limit is for each step, and a view holds all of a branch's. So it bounds what one post can cost, and not what many can.
+## Many steps
+
+A limit for each step left the branch unbounded: 64 MiB of posts can inflate to 64 GiB. One reader now takes a branch's steps in order, with 512 MiB for them all, and inflates nothing once that is spent.
+What does not fit is left out with a question, alike in every view and comparison, and a new step that would not fit is refused. A step that is too large counts for what was read of it, or the time would be unbounded too.
+
+One limit of 256 MiB for both was simpler, but five drags of 250,000 shapes would pass it. At 1 GiB a tab would run out of memory first.

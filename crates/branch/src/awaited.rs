@@ -7,7 +7,8 @@ use loft_authoring::Refitter;
 use loft_difference::{Doubt, Question};
 use loft_layout::{Id, Piece};
 
-use crate::step::{Part, Step, find, lines_of};
+use crate::reader::Reader;
+use crate::step::{Part, find, lines_of};
 use crate::{Branch, UNSEEN_PREFIX};
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -52,7 +53,7 @@ impl Branch<'_> {
         if !self.name().starts_with(UNSEEN_PREFIX) {
             return acts;
         }
-        for part in self.steps().flat_map(|it| Step::decode(it).parts) {
+        for part in Reader::BOUNDED.all(self.steps()).flat_map(|it| it.parts) {
             let makes = matches!(part, Part::Create(_) | Part::Tie(_));
             let act =
                 |id: &str, thing, is_live| Act { id: id.into(), thing, makes, is_idle: is_live == makes };

@@ -1,9 +1,10 @@
 //! What a branch would do to the live layout, and where it clashes with work that has been done there since.
 
 use loft_difference::{Base, Doubt, Plan, Question, Trial, judge};
-use loft_layout::{Layout, PostView, Request};
+use loft_layout::{Layout, Request};
 
 use crate::granted::Granted;
+use crate::reader::Reader;
 use crate::stack::Stack;
 use crate::step::{Step, find};
 use crate::{Branch, What};
@@ -19,16 +20,16 @@ pub struct Comparison {
 impl Branch<'_> {
     /// Lays it on a clone of its layout.
     pub fn compare(&self) -> Comparison {
-        self.compare_by(Step::decode)
+        self.compare_by(Reader::BOUNDED)
     }
 
-    /// The same, with steps of any size. A modified client's can take gigabytes, so only an administrator may ask for it.
+    /// The same, with steps of any size and number. A modified client's can take gigabytes, so only an administrator may ask for it.
     pub fn compare_unlimited(&self) -> Comparison {
-        self.compare_by(Step::decode_unlimited)
+        self.compare_by(Reader::UNLIMITED)
     }
 
-    fn compare_by(&self, decode: fn(PostView) -> Step) -> Comparison {
-        let (live, stack) = (self.layout, Stack::on(self.layout, self.steps().map(decode)));
+    fn compare_by(&self, reader: Reader) -> Comparison {
+        let (live, stack) = (self.layout, Stack::on(self.layout, reader.all(self.steps())));
         let losses = Vec::from_iter(stack.mishaps().filter_map(|it| match &it.what {
             What::Lost { work, .. } => Some(work.question(&stack.trial.layout)),
             What::Renamed { .. } => None,

@@ -16,6 +16,7 @@ mod note;
 mod outset;
 mod pins;
 mod posts;
+mod reader;
 mod seen;
 mod shelve;
 mod sighted;

@@ -11,6 +11,7 @@ use rustc_hash::FxHashSet;
 use crate::lay::{Notes, lay};
 use crate::mishap::{Mishap, What, Work};
 use crate::posts::stamp_in;
+use crate::reader::Reader;
 use crate::seen::{Seen, Stamp, sum_of};
 use crate::step::{Part, Step, find};
 
@@ -18,6 +19,8 @@ use crate::step::{Part, Step, find};
 pub(crate) struct Stack {
     pub trial: Trial,
     pub steps: Vec<Step>,
+    /// What reads the next.
+    pub reader: Reader,
     /// The steps' stamps, and the sum of those.
     pub stamps: Vec<Stamp>,
     sum: u64,
@@ -34,8 +37,8 @@ pub(crate) struct Stack {
 impl Stack {
     pub fn on(live: &Layout, steps: impl IntoIterator<Item = Step>) -> Self {
         let (stamps, sum, unseen, lost, others, gone) = Default::default();
-        let mut stack =
-            Self { trial: Trial::on(live, 0), steps: Vec::new(), stamps, sum, unseen, lost, others, gone };
+        let (trial, reader) = (Trial::on(live, 0), Reader::BOUNDED);
+        let mut stack = Self { trial, steps: Vec::new(), reader, stamps, sum, unseen, lost, others, gone };
         steps.into_iter().for_each(|step| stack.lay(step));
         stack
     }
@@ -84,6 +87,7 @@ impl Stack {
             self.lost.remove(&(stamp.writer, write.shape.1, write.field.clone()));
         }
         self.sum = self.sum.wrapping_add(sum_of([stamp]));
+        self.reader.pass(&step);
         self.stamps.push(stamp);
         self.unseen.push(unseen);
         self.steps.push(step);

@@ -6,17 +6,15 @@ use std::io::Read;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use flate2::Compression;
-use flate2::bufread::{DeflateDecoder, DeflateEncoder};
+use flate2::bufread::DeflateEncoder;
 use loft_layout::{
-    Field, Handle, Id, Layout, MAX_POST_BYTES, Piece, PostView, Reason, Refusal, ShapeView, Sign, Value,
+    Field, Handle, Id, Layout, MAX_POST_BYTES, Piece, Reason, Refusal, ShapeView, Sign, Value,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::outset::Outset;
+use crate::reader::{MAX_STEP_BYTES, Size};
 use crate::seen::Seen;
-
-/// No step of more is saved, or read unless somebody asks for that. Release 0.4.0 saved any.
-const MAX_JSON_BYTES: u64 = 256 << 20;
 
 /// One edit or one drag. It never changes once it is posted.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -24,6 +22,8 @@ pub(crate) struct Step {
     /// The name of its post.
     #[serde(skip)]
     pub name: String,
+    #[serde(skip)]
+    pub size: Size,
     /// By its author's clock, and later than all that they had seen. It gives what the step makes the same identities in every view.
     pub time_us: u64,
     /// The steps that its author had. Without it, they had all the earlier ones.
@@ -141,11 +141,12 @@ impl Step {
         self.parts.push(part);
     }
 
-    /// Refuses one that could not be read again.
-    pub fn encode(&self) -> Result<String, Refusal> {
+    /// Notes its size too. Refuses one that could not be read again.
+    pub fn encode(&mut self) -> Result<String, Refusal> {
         let (json, mut packed) = (serde_json::to_vec(self).expect("it is plain data"), Vec::new());
-        if json.len() as u64 > MAX_JSON_BYTES {
-            let most = MAX_JSON_BYTES >> 20;
+        self.size = Size::Exactly(json.len() as u64);
+        if json.len() as u64 > MAX_STEP_BYTES {
+            let most = MAX_STEP_BYTES >> 20;
             let message =
                 format!("an edit on a branch holds at most {most} MiB, with the values that it replaces");
             return Err(Refusal::new(Reason::Limit, message));
@@ -178,34 +179,5 @@ impl Step {
         };
         let first = Self { time_us: self.time_us, outset: self.outset.clone(), parts, ..Self::default() };
         Ok([first.encode_in_pieces()?, self.encode_in_pieces()?].concat())
-    }
-
-    /// Any editor can post anything, so one that cannot be read becomes a step that says so.
-    pub fn decode(post: PostView) -> Self {
-        Self::decode_within(post, MAX_JSON_BYTES)
-    }
-
-    /// The same for a step of any size, which may inflate to a thousand times its post.
-    pub fn decode_unlimited(post: PostView) -> Self {
-        Self::decode_within(post, u64::MAX)
-    }
-
-    fn decode_within(post: PostView, most_bytes: u64) -> Self {
-        let mut json = Vec::new();
-        let read = BASE64_STANDARD.decode(post.body).ok().and_then(|packed| {
-            DeflateDecoder::new(&packed[..]).take(most_bytes).read_to_end(&mut json).ok()?;
-            serde_json::from_slice(&json).ok().filter(|it: &Self| it.time_us < crate::lay::MAX_TIME_US)
-        });
-        let step = read.unwrap_or_else(|| {
-            let message = match json.len() as u64 == most_bytes {
-                true => format!(
-                    "left out: a step of over {} MiB, which an administrator can compare and publish with --unlimited",
-                    most_bytes >> 20
-                ),
-                false => "left out: a step that cannot be read".into(),
-            };
-            Self { parts: vec![Part::Caution(message)], ..Self::default() }
-        });
-        Self { name: post.name.into(), ..step }
     }
 }

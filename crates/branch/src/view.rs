@@ -10,6 +10,7 @@ use crate::lay::{AHEAD_US, Notes, lay, writer_in_views};
 use crate::note::{Asked, check_unfrozen, part_for, pulled, terms_of};
 use crate::outset::Outset;
 use crate::posts::stamp_in;
+use crate::reader::Reader;
 use crate::seen::Stamp;
 use crate::sighted::Sighted;
 use crate::stack::Stack;
@@ -119,7 +120,7 @@ impl View {
         if !posts.iter().map(|it| it.name).eq(self.stack.steps.iter().map(|it| &it.name)) {
             return self.renew(live);
         }
-        new.into_iter().for_each(|post| self.stack.lay(Step::decode(post)));
+        self.stack.reader.all(new.into_iter()).for_each(|step| self.stack.lay(step));
         self.forget_requests();
     }
 
@@ -133,10 +134,8 @@ impl View {
         let mut known = FxHashMap::from_iter(self.stack.steps.drain(..).map(|it| (it.name.clone(), it)));
         // The new clone can then have the old one's memory.
         self.stack.trial.layout = Layout::new();
-        let steps = self
-            .branch(live)
-            .steps()
-            .map(|post| known.remove(post.name).unwrap_or_else(|| Step::decode(post)));
+        let mut reader = Reader::BOUNDED;
+        let steps = self.branch(live).steps().map(|post| reader.read(post, known.remove(post.name)));
         let mut stack = Stack::on(live, steps);
         if let Some((step, _)) = &self.open {
             step.parts
@@ -193,27 +192,31 @@ impl View {
     /// Ends the open step, and gives the edit of the live layout that saves it. A step that is too large is undone. If the
     /// edit is refused, [renew](Self::renew) the view.
     pub fn post(&mut self, live: &Layout) -> Option<Result<Request, Refusal>> {
-        let (mut step, gesture) = self.open.take()?;
+        let (step, gesture) = self.open.take()?;
         self.followed = None;
-        let body = match step.encode() {
-            Ok(body) => body.into(),
-            Err(refusal) => {
-                self.renew(live);
-                return Some(Err(refusal));
-            }
-        };
+        Some(self.request_for(live, step, gesture).inspect_err(|_| self.renew(live)))
+    }
+
+    fn request_for(
+        &mut self,
+        live: &Layout,
+        mut step: Step,
+        gesture: Option<Gesture>,
+    ) -> Result<Request, Refusal> {
+        let body = step.encode()?.into();
         if let Some(undone) = gesture.and_then(|gesture| self.take_undone(live, &step, gesture)) {
             let name = undone.first().map(|it| self.branch(live).undo_name(self.stamp(&step), stamp_in(it)));
             let removals = undone.into_iter().map(|name| Request::Unpost { name });
-            return Some(Ok(Request::Batch(
+            return Ok(Request::Batch(
                 removals.chain(name.map(|name| Request::Post { name, body })).collect(),
-            )));
+            ));
         }
+        self.stack.reader.check_room(&step)?;
         let name = self.branch(live).step_name(self.stamp(&step), Some(self.identity.mark));
         step.name = name.clone();
         self.own.push((name.clone(), gesture.map(|it| it.number)));
         self.stack.push_laid(step);
-        Some(Ok(Request::Post { name, body }))
+        Ok(Request::Post { name, body })
     }
 
     /// An undo that leaves all as it would be without the last gesture takes that out of the branch. Otherwise the two would

@@ -65,7 +65,7 @@ struct Named {
 struct Compared {
     #[command(flatten)]
     branch: Named,
-    /// Also read steps of over 256 MiB, which release 0.4.0 could save, whatever memory the server needs. For administrators
+    /// Also read steps of over 256 MiB, and those beyond a branch's first 512 MiB, whatever memory the server needs. For administrators
     #[arg(long)]
     unlimited: bool,
 }

@@ -263,14 +263,41 @@ fn a_drag_takes_no_more_room_for_its_frames() {
     assert_eq!(size(1..=500), size(500..=500));
 }
 
-#[test]
-fn a_step_of_over_256_mib_that_0_4_0_saved_is_read_only_on_request() {
+/// The body of a step that only asks a question, and unpacks to so many bytes.
+fn padded_step(bytes: u64) -> String {
     use std::io::Read;
-    let json = br#"{"time_us":1,"parts":[{"caution":"read"}]"#.chain(std::io::repeat(b' ').take(256 << 20)).chain(&b"}"[..]);
+    let start = br#"{"time_us":1,"parts":[{"caution":"read"}]"#;
+    let json = start.chain(std::io::repeat(b' ').take(bytes - start.len() as u64 - 1)).chain(&b"}"[..]);
     let mut packed = Vec::new();
     flate2::read::DeflateEncoder::new(json, flate2::Compression::new(3)).read_to_end(&mut packed).unwrap();
-    let body = base64::Engine::encode(&base64::prelude::BASE64_STANDARD, packed);
-    let mut desk = Desk::new();
+    base64::Engine::encode(&base64::prelude::BASE64_STANDARD, packed)
+}
+
+#[test]
+fn a_branch_is_read_and_added_to_only_up_to_512_mib() {
+    let (mut desk, body) = (Desk::new(), padded_step(128 << 20));
+    desk.step(r#"{"op":"set","values":{"C.x":7}}"#);
+    let name = |at| format!("branches/b/steps/0-{at:02}");
+    let post = |at| Request::Post { name: name(at), body: body.as_str().into() };
+    make(&mut desk.live, 3, &Request::Batch((0..12).map(post).collect()));
+    desk.view.follow_steps(&desk.live);
+    assert_eq!(xs(desk.view.layout(), ["C"]), [0], "the last step is read");
+    let questions = desk.questions();
+    assert!(questions.iter().any(|it| it.contains("beyond the branch's first 512 MiB")), "{questions:?}");
+
+    desk.view.edit(&desk.live, 0, &parse(r#"{"op":"set","values":{"A.x":5}}"#)).unwrap();
+    assert_eq!(desk.view.post(&desk.live).unwrap().unwrap_err().reason, Reason::Limit);
+    assert_eq!(xs(desk.view.layout(), ["A"]), [0]);
+
+    make(&mut desk.live, 3, &Request::Batch((3..12).map(|at| Request::Unpost { name: name(at) }).collect()));
+    desk.view.follow_steps(&desk.live);
+    desk.step(r#"{"op":"set","values":{"A.x":5}}"#);
+    assert_eq!(xs(desk.view.layout(), ["A", "C"]), [5, 7]);
+}
+
+#[test]
+fn a_step_of_over_256_mib_that_0_4_0_saved_is_read_only_on_request() {
+    let (mut desk, body) = (Desk::new(), padded_step((256 << 20) + 1));
     desk.colleague(&format!(r#"{{"op":"post","name":"branches/b/steps/0","body":"{body}"}}"#));
     assert!(matches!(&desk.questions()[..], [only] if only.starts_with("left out: a step of over 256 MiB")));
     let questions = Branch::of(&desk.live, "b").compare_unlimited().plan.questions;
