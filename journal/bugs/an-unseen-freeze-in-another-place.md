@@ -38,7 +38,7 @@ Two faults outlasted those rules.
 
 **Seed 13,031.** A frozen term of a sum gave way in the trial by less than a micrometre, so its pin seemed not to have strayed, and the term that gave way for the author stayed.
 Values were the wrong thing to compare. The plan is greedy, so the trial has the author's plan exactly when no pin follows a source that has none. A pin now also strays if it is the first on the way from such a source
-(`Layout::first_followers`). Only the first is written, so a block that hangs on one free shape costs one write.
+(`Layout::first_followers`). Only the first is written, so a block that hangs on one free shape costs one write. All of 60,000 seeds pass.
 
 **A thaw of over 1,000 pins** went into one `set`, for fear that each single write would solve the whole group again. Nobody had measured that, and it does not. They are now written one by one.
 These times are for freezing boxes in a random order, thawing, shelving, comparing twice and publishing, once each, in the test profile on a busy machine:
