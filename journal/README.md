@@ -41,6 +41,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [An import behind a curtain](an-import-behind-a-curtain.md)
 - [A stored copy](a-stored-copy.md)
 - [Two sides in one stored copy](two-sides-in-one-stored-copy.md)
+- [What removals leave behind](what-removals-leave-behind.md)
 - [What is written once, and what only looks alike](what-is-written-once.md)
 
 ### The path of an edit

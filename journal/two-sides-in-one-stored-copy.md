@@ -21,7 +21,7 @@ A tab that opens joins the sides that have an edit of this browser's writers whi
 
 Otherwise an edit counts as unseen. That errs only once things of over 4,096 writers have been removed, and it lasts until the first digest from a server.
 `and_it_does_after_any_number_of_removals` shows it: one side deletes a shape and retires its maker, whom the other still lists. After 8,000 further removals, each of another writer's shape, it stays deleted. After 8,200 it is back.
-To count all that is too old to tell as deleted would instead hide old offline work that only one side has saved.
+That bound [has since gone](what-removals-leave-behind.md). To count all that is too old to tell as deleted would instead hide old offline work that only one side has saved.
 
 **What the work found.**
 

@@ -12,6 +12,7 @@ impl Layout {
         let differs = rebuilt.writers != self.writers || rebuilt.digest() != self.digest();
         if differs && may_replace {
             rebuilt.rejections = std::mem::take(&mut self.rejections);
+            rebuilt.removed.extend(self.removed.listed());
             rebuilt.latest_time = rebuilt.latest_time.max(self.latest_time);
             *self = rebuilt;
         }

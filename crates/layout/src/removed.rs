@@ -1,20 +1,21 @@
-//! The newest identities that have been removed, which show that the edits that made them were saved.
+//! The newest identities that have been removed, and each writer's last. They show that the edits that made them were saved.
 //!
-//! A copy that reopens with unsaved edits needs that where a [trace](crate::Trace) finds nothing of them. The list depends
-//! on the order in which edits arrived, and is in no digest.
+//! A copy that reopens with unsaved edits needs that where a [trace](crate::Trace) finds nothing of them, and so does a
+//! [join](Layout::join), to tell "deleted" from "not yet seen". The list depends on the order in which edits arrived, and is in
+//! no digest.
 
 use std::collections::BTreeMap;
 
 use crate::{Edit, Id, Layout, Op, Priority, Trace, Writer, WrittenBy};
 
-/// Of the newest, and of writers. Beyond this, the oldest are forgotten.
+/// Beyond this, the oldest leave only their writers' last.
 const MOST_REMOVED: usize = 4_096;
 
 #[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Removed {
     /// One identity for each edit.
     newest: BTreeMap<Priority, Id>,
-    /// Each writer's last among the older ones. It vouches for that writer's earlier edits too.
+    /// Each writer's last among the older ones, for good. It vouches for that writer's earlier edits too.
     lasts: BTreeMap<Writer, Id>,
 }
 
@@ -25,27 +26,16 @@ impl Removed {
             if self.newest.len() > MOST_REMOVED
                 && let Some((_, oldest)) = self.newest.pop_first()
             {
-                self.note_last(oldest);
+                self.lasts
+                    .entry(oldest.writer())
+                    .and_modify(|last| *last = oldest.max(*last))
+                    .or_insert(oldest);
             }
-        }
-    }
-
-    fn note_last(&mut self, id: Id) {
-        self.lasts.entry(id.writer()).and_modify(|last| *last = id.max(*last)).or_insert(id);
-        if self.lasts.len() > MOST_REMOVED
-            && let Some(oldest) = self.lasts.values().min().copied()
-        {
-            self.lasts.remove(&oldest.writer());
         }
     }
 
     pub fn listed(&self) -> Vec<Id> {
         self.lasts.values().chain(self.newest.values()).copied().collect()
-    }
-
-    /// The identity below which a removal may have left no trace, once the list is full.
-    pub fn forgotten_below(&self) -> Option<Id> {
-        self.lasts.values().min().copied().filter(|_| self.lasts.len() >= MOST_REMOVED)
     }
 
     fn made_by(&self, edit: Priority) -> Option<&Id> {

@@ -102,7 +102,7 @@ impl Layout {
         self.pack(|_| true, &[])
     }
 
-    /// A snapshot that also lists the newest identities that have been removed. That list is not canonical.
+    /// A snapshot that also lists some of the identities that have been removed. That list is not canonical.
     pub fn live_snapshot(&self) -> Vec<u8> {
         self.pack(|progress| !progress.retired, &self.removed.listed())
     }

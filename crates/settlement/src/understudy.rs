@@ -149,7 +149,7 @@ impl Understudy {
     }
 
     /// Takes the place of a live layout of the same edits and rulings if the two differ and it may, and returns
-    /// whether they did. What a trailing copy does not track, retirements and unheard rejections, stays as it was.
+    /// whether they did. What a trailing copy does not track, retirements, removals and unheard rejections, stays as it was.
     pub fn mend(self, live: &mut Layout, may_replace: bool) -> bool {
         live.raw_mut().mend(self.layout, may_replace)
     }

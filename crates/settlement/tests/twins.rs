@@ -280,7 +280,7 @@ fn a_twin_that_holds_the_rejection_of_a_definition_which_it_lacks_makes_valid_ed
     second.edit(5, create("B")).validate().unwrap();
 }
 
-/// A mended layout has no list of what was removed, so only the wait for a verdict shows that it had the definition.
+/// A rebuilding does not list what it removes, so only the wait for a verdict shows that it had the definition.
 #[test]
 fn a_definition_that_was_removed_before_its_verdict_is_not_made_again_beside_a_twins_edit() {
     let mut copy = Copy::default();
@@ -308,6 +308,31 @@ fn a_write_is_superseded_by_a_later_one_or_a_deletion_and_not_by_a_shape_that_ne
         other.apply(&edit);
         assert_eq!(other.has_superseded(&write), time_us > 1);
     }
+}
+
+#[test]
+#[should_panic(expected = "after 5000 removals")]
+fn a_write_stays_superseded_however_much_its_shapes_maker_has_made_and_removed_since() {
+    let (mut copy, mut live) = (Copy::default(), Layout::new());
+    live.apply(&copy.edit(1, create("A")));
+    let write = copy.edit(2, set("A.x", 1));
+    for count in 0..=5_000 {
+        live.apply(&copy.edit(3, Request::Delete { shape: "A".into() }));
+        live.apply(&copy.edit(3, create("A")));
+        assert!(count % 2_500 > 0 || live.has_superseded(&write), "after {count} removals");
+    }
+}
+
+#[test]
+fn a_mended_layout_still_knows_what_has_been_removed() {
+    let (mut copy, mut live, mut server) = (Copy::default(), Layout::new(), Server::default());
+    let twins = copy.clone().edit(3, create("Twins"));
+    let edits = [copy.edit(1, create("A")), copy.edit(2, Request::Delete { shape: "A".into() })];
+    edits.iter().for_each(|edit| assert!(live.apply(edit)));
+    server.settle(edits.clone(), 10);
+    let mut understudy = server.0.understudy(BTreeMap::new());
+    understudy.apply(twins);
+    assert!(understudy.mend(&mut live, true) && live.has_had(&edits[0]));
 }
 
 #[test]

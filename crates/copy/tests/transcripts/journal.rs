@@ -10,6 +10,7 @@ use rand::{Rng, SeedableRng};
 use crate::script::{STREAM, Script, define, set};
 
 const CREATE: &str = r#"{"op":"create","shape":"C","kind":"box"}"#;
+const DELETE: &str = r#"{"op":"delete","shape":"C"}"#;
 
 #[test]
 fn edits_are_stored_in_groups_before_they_are_sent() {
@@ -96,7 +97,7 @@ fn a_journal_that_skips_a_saved_edit_waits_for_a_server_that_has_it() {
 
 #[test]
 fn a_run_that_ends_between_sending_and_storing_is_not_repeated() {
-    let later = [r#"{"op":"delete","shape":"C"}"#.into(), set("C.x", 1), set("A.x", 1)];
+    let later = [DELETE.into(), set("C.x", 1), set("A.x", 1)];
     for (first, unstored) in
         [CREATE.into(), set("A.x", 2)].iter().flat_map(|it| later.iter().map(move |later| (it, later)))
     {
@@ -120,15 +121,15 @@ fn a_run_that_ends_between_sending_and_storing_is_not_repeated() {
     }
 }
 
-/// What the next run says of a shape's making, which was stored and saved. Its deletion was only saved, and others followed.
-fn after_removals(count: u64, writers: u64) -> Vec<String> {
-    let (mut script, delete) = (sending_unstored(), r#"{"op":"delete","shape":"C"}"#);
-    script.edit(CREATE);
-    script.edit(delete);
+/// What the next run says of a shape's making, which was stored and saved. The `unstored` edits were only saved, and
+/// removals by some writers followed.
+fn after_removals(unstored: &[&str], count: u64, writers: u64) -> Vec<String> {
+    let mut script = sending_unstored();
+    [CREATE].iter().chain(unstored).for_each(|edit| script.edit(edit));
     script.save();
     let mut theirs = script.saved.clone();
     for writer in (0..count).map(|it| loft_layout::Writer::from_random(100 + it % writers)) {
-        for request in [CREATE, delete].map(|it| loft_formats::parse_edit(it).unwrap()) {
+        for request in [CREATE, DELETE].map(|it| loft_formats::parse_edit(it).unwrap()) {
             script.saved.apply(&theirs.author(writer, 0, &request).unwrap().edit);
         }
     }
@@ -142,15 +143,21 @@ fn after_removals(count: u64, writers: u64) -> Vec<String> {
 
 #[test]
 fn an_edit_is_found_saved_however_much_has_been_removed_since() {
-    for (count, writers) in [(10, 1), (5_000, 1), (20_000, 4_000)] {
-        assert!(after_removals(count, writers).contains(&"saved #1".into()), "{count} by {writers}");
+    for (count, writers) in [(10, 1), (5_000, 1), (20_000, 4_000), (9_000, 9_000), (30_000, 30_000)] {
+        assert!(
+            after_removals(&[DELETE], count, writers).contains(&"saved #1".into()),
+            "{count} by {writers}"
+        );
     }
 }
 
 #[test]
-#[should_panic(expected = "it was saved")]
-fn an_edit_is_found_saved_however_many_runs_work_has_been_removed_since() {
-    assert!(after_removals(9_000, 9_000).contains(&"saved #1".into()), "it was saved");
+#[should_panic(expected = "after 5000 removals")]
+fn so_it_is_if_the_edits_that_were_not_stored_made_and_removed_something_too() {
+    for count in [10, 5_000] {
+        let told = after_removals(&[DELETE, CREATE, DELETE], count, 1);
+        assert!(told.contains(&"saved #1".into()), "after {count} removals");
+    }
 }
 
 #[test]
@@ -186,7 +193,7 @@ fn a_cloned_journal_does_not_revive_a_deleted_shape_even_after_its_writer_is_ret
     script.edit(CREATE);
     script.stored();
     script.save();
-    script.colleague(r#"{"op":"delete","shape":"C"}"#);
+    script.colleague(DELETE);
     script.rule(Ruling { retired: vec![(script.copy.writer(), 1)], ..Ruling::default() });
     script.restart(2);
     script.take_transcript();
@@ -405,7 +412,7 @@ fn a_saved_edit_behind_another_runs_unsent_one_is_reported_in_its_turn_and_not_a
     script.edit(CREATE);
     script.stored();
     script.save();
-    script.colleague(r#"{"op":"delete","shape":"C"}"#);
+    script.colleague(DELETE);
     script.rule(Ruling { retired: vec![(script.copy.writer(), 1)], ..Ruling::default() });
     script.journal.splice(..0, unsent);
 

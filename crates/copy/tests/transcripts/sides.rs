@@ -239,13 +239,9 @@ fn is_back_after_removals(writers: u64) -> bool {
 
 #[test]
 fn so_does_what_one_side_has_deleted_of_a_writer_that_only_it_has_retired() {
-    assert!(!is_back_after_removals(8_000));
-}
-
-#[test]
-#[should_panic(expected = "a deleted shape is back")]
-fn and_it_does_after_any_number_of_removals() {
-    assert!(!is_back_after_removals(8_200), "a deleted shape is back");
+    for writers in [0, 8_000, 8_200, 30_000] {
+        assert!(!is_back_after_removals(writers), "a deleted shape is back after {writers} removals");
+    }
 }
 
 #[test]

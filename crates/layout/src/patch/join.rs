@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 
 use super::Base;
 use crate::writers::Progress;
-use crate::{DecodeError, Id, Layout, Writer, WrittenBy};
+use crate::{DecodeError, Layout, Writer, WrittenBy};
 
 impl Layout {
     /// Takes in all that another copy's layout has, given how many rulings each has had. It does not solve.
@@ -32,10 +32,7 @@ impl Layout {
             things.chain(other.all_posts_under("").map(|it| it.id)).chain(definitions.iter().copied());
         // A ruling comes after the edits that it judges, and after those of the writers that it retires.
         let judged = definitions.iter().copied().filter(|&it| has_its_rulings && !other.is_unjudged(it));
-        let is_too_old_to_tell = |id: &Id| Some(*id) < self.removed.forgotten_below();
-        let of_retired = things.filter(|it| {
-            !other.writers.contains_key(&it.writer()) && (has_its_rulings || is_too_old_to_tell(it))
-        });
+        let of_retired = things.filter(|it| has_its_rulings && !other.writers.contains_key(&it.writer()));
         let had = self.removed.listed().into_iter().chain(judged).chain(of_retired);
         let mut times = FxHashMap::<Writer, u64>::default();
         for (writer, time) in had.map(|it| (it.writer(), it.time())).chain(self.forgotten.listed().0) {
