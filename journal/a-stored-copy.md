@@ -32,6 +32,8 @@ would have needed a fresh snapshot at each handover, and could not order another
   prefix. And the last edits stored with a snapshot were only those of the hello's writers, so a retired writer's saved edits were applied again.
 - Chromium writes local storage seconds to a minute late. A browser killed just after the box was ticked had the layout, and had lost both the choice and the
   sign-in. The database now has a duplicate of those, and the later of two choices counts.
+- With two tabs open, the box sometimes did not stay ticked. That was first put down to a click that missed, and the test was given the keyboard, with which it failed again. The other tab heard of the choice through local storage
+  before the first had made the database, took the missing database for an erased one, and ended the choice for both. Each tab now makes sure of the database before it tells its worker.
 - The native driver ran heavy work without looking at deadlines. With a stored copy waiting, all work counted as heavy, so it never left a server that lacked edits.
 
 ## The editor's start

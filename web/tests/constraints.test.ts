@@ -295,3 +295,18 @@ scenario(
     cluster.isolate();
   },
 );
+
+const measured = [{ shape: "P", kind: "pipe", x1: 450, y1: 100, x2: 750, y2: 500, bore: 20 }, box("A", 850, 200)];
+const formulas = [tie("c", "A.h := if(P.length < 300, round(sqrt(P.length), 2), 60)")];
+
+scenario(
+  "a typed length stretches a pipe, and formulas follow",
+  { layout: [...measured, ...formulas] },
+  async ({ ann, bob }) => {
+    await ann.select("P");
+    await becomes(() => ann.the("attr-length").inputValue(), "500");
+    await ann.the("attr-length").fill("250 mm");
+    await ann.the("attr-length").press("Enter");
+    await bob.has({ "P.x2": 600, "P.y2": 300, "A.h": 16 });
+  },
+);

@@ -185,6 +185,20 @@ scenario(
 );
 
 scenario(
+  "a tab that hears of the choice before its database is made keeps the layout",
+  { layout, people: 1 },
+  async ({ ann, openTab }) => {
+    const second = await openTab(0);
+    // The choosing tab gets no further than local storage.
+    await ann.page.evaluate(() => Object.assign(indexedDB, { open: () => ({}) }) && undefined);
+    await ann.the("status").click();
+    await ann.the("keep").check();
+    await becomes(() => second.latest("kept"), true);
+    await ann.page.close();
+  },
+);
+
+scenario(
   "two tabs keep one layout, which is folded as it grows",
   { layout },
   async ({ ann, bob, cluster, openTab }) => {

@@ -1,4 +1,6 @@
-//! Evaluates the right side of a one-way formula exactly. Only `hypot` rounds, and `&`, to write a number as text.
+//! Evaluates the right side of a one-way formula exactly. Only `hypot`, `sqrt` and `round` round, and `&`, to write a number as text.
+
+use std::cmp::Ordering;
 
 use crate::linear::Linear;
 use crate::number::{self, Number};
@@ -31,6 +33,7 @@ impl Text {
 pub fn text(expr: &Expr, shapes: &mut Shapes) -> Result<Text, String> {
     match expr {
         Expr::Text(literal) => return Ok(Text::literal(literal)),
+        Expr::If(orders, parts) => return text(chosen(orders, parts, shapes)?, shapes),
         Expr::Join(parts) => {
             let parts: Vec<Text> = parts.iter().map(|part| text(part, shapes)).collect::<Result<_, _>>()?;
             return Ok(Text(parts.into_iter().flat_map(|part| part.0).collect()));
@@ -48,6 +51,11 @@ pub fn text(expr: &Expr, shapes: &mut Shapes) -> Result<Text, String> {
     Ok(Text(vec![nearest.map(|micrometres| number::format(&micrometres))]))
 }
 
+fn chosen<'e, 'a>(orders: &[Ordering], parts: &'e [Expr<'a>], shapes: &mut Shapes) -> Result<&'e Expr<'a>, String> {
+    let order = number(&parts[0], shapes)?.cmp(&number(&parts[1], shapes)?);
+    Ok(&parts[if orders.contains(&order) { 2 } else { 3 }])
+}
+
 pub fn number(expr: &Expr, shapes: &mut Shapes) -> Result<Number, String> {
     let mut reduce = |parts: &[Expr], combine: fn(Number, Number) -> Number| {
         let values: Vec<_> = parts.iter().map(|part| number(part, shapes)).collect::<Result<_, _>>()?;
@@ -62,6 +70,18 @@ pub fn number(expr: &Expr, shapes: &mut Shapes) -> Result<Number, String> {
             let add = |sum: Number, part| number(part, shapes).map(|side| sum + &side * &side);
             parts.iter().try_fold(Number::ZERO, add).map(|square| number::root(&square))
         }
+        Expr::Sqrt(inner) => match number(inner, shapes)? {
+            square if square < Number::ZERO => Err("it takes the root of a negative number".into()),
+            square => Ok(number::root(&square)),
+        },
+        Expr::Round(parts) => match (number(&parts[0], shapes)?, number(&parts[1], shapes)?) {
+            (_, step) if step.is_zero() => Err("it rounds to a step of zero".into()),
+            (value, step) => {
+                let step = (-&step).max(step);
+                Ok(Number::from((value / &step + number::half()).floor()) * step)
+            }
+        },
+        Expr::If(orders, parts) => number(chosen(orders, parts, shapes)?, shapes),
         Expr::Number(value) => Ok(value.clone()),
         Expr::Name(name) => match shapes.resolve(name) {
             Ok(meaning) => Linear::of_meaning(meaning).value(shapes),

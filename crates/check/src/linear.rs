@@ -36,7 +36,7 @@ impl Linear {
                     _ => Err(not_linear()),
                 }
             }),
-            Expr::Text(_) | Expr::Abs(_) | Expr::Min(_) | Expr::Max(_) | Expr::Hypot(_) | Expr::Join(_) => {
+            Expr::Text(_) | Expr::Abs(_) | Expr::Min(_) | Expr::Max(_) | Expr::Hypot(_) | Expr::Sqrt(_) | Expr::Round(_) | Expr::If(..) | Expr::Join(_) => {
                 Err(not_linear())
             }
         }

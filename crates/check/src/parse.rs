@@ -7,6 +7,7 @@
 //! sum      = product {("+" | "-") product}
 //! product  = factor {("*" | "/") factor}
 //! factor   = ("-" | "+") factor | number | string | "(" join ")" | function "(" join {"," join} ")" | id "." id
+//!          | "if" "(" join ("<" | "<=" | "=" | ">=" | ">") join "," join "," join ")"
 //! ```
 
 use std::borrow::Cow;
@@ -34,6 +35,11 @@ pub enum Expr<'a> {
     Min(Vec<Expr<'a>>),
     Max(Vec<Expr<'a>>),
     Hypot(Vec<Expr<'a>>),
+    Sqrt(Box<Expr<'a>>),
+    /// A number and a step.
+    Round(Vec<Expr<'a>>),
+    /// The orders in which the first two parts choose the third. Otherwise it is the fourth.
+    If(&'static [Ordering], Vec<Expr<'a>>),
     Join(Vec<Expr<'a>>),
 }
 
@@ -43,12 +49,14 @@ impl<'a> Expr<'a> {
         match self {
             Expr::Number(_) | Expr::Text(_) => {}
             Expr::Name(name) => names.push(name),
-            Expr::Negate(inner) | Expr::Invert(inner) | Expr::Abs(inner) => inner.collect_names(names),
+            Expr::Negate(inner) | Expr::Invert(inner) | Expr::Abs(inner) | Expr::Sqrt(inner) => inner.collect_names(names),
             Expr::Sum(parts)
             | Expr::Product(parts)
             | Expr::Min(parts)
             | Expr::Max(parts)
             | Expr::Hypot(parts)
+            | Expr::Round(parts)
+            | Expr::If(_, parts)
             | Expr::Join(parts) => {
                 parts.iter().for_each(|part| part.collect_names(names));
             }
@@ -167,6 +175,10 @@ impl<'a> Parser<'a> {
 
     fn call(&mut self, function: &str) -> Parsed<'a> {
         let mut arguments = vec![self.join()?];
+        let orders = if function == "if" { self.comparison()? } else { &[] };
+        if !orders.is_empty() {
+            arguments.push(self.join()?);
+        }
         while self.eat(",") {
             arguments.push(self.join()?);
         }
@@ -175,9 +187,27 @@ impl<'a> Parser<'a> {
             ("min", _) => Ok(Expr::Min(arguments)),
             ("max", _) => Ok(Expr::Max(arguments)),
             ("hypot", _) => Ok(Expr::Hypot(arguments)),
+            ("round", 2) => Ok(Expr::Round(arguments)),
+            ("if", 4) => Ok(Expr::If(orders, arguments)),
+            ("sqrt", 1) => Ok(Expr::Sqrt(Box::new(arguments.remove(0)))),
             ("abs", 1) => Ok(Expr::Abs(Box::new(arguments.remove(0)))),
             (_, count) => Err(format!("there is no function {function} of {count} arguments")),
         }
+    }
+
+    fn comparison(&mut self) -> Result<&'static [Ordering], String> {
+        use Ordering::{Equal, Greater, Less};
+        let signs: [(&str, &[Ordering]); 7] = [
+            ("<=", &[Less, Equal]),
+            ("≤", &[Less, Equal]),
+            (">=", &[Greater, Equal]),
+            ("≥", &[Greater, Equal]),
+            ("<", &[Less]),
+            (">", &[Greater]),
+            ("=", &[Equal]),
+        ];
+        let found = signs.into_iter().find(|(sign, _)| self.eat(sign));
+        found.map(|(_, orders)| orders).ok_or_else(|| self.expected("a comparison"))
     }
 
     fn string(&mut self) -> Parsed<'a> {

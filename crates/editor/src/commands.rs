@@ -2,7 +2,7 @@
 
 use loft_authoring::free_id;
 use loft_layout::{
-    ConstraintView, Field, Layout, Request, ShapeView, Value, attribute_name, attributes_in, format_mm,
+    ConstraintView, Field, LENGTH, Layout, Request, ShapeView, Value, attribute_name, attributes_in, format_mm,
 };
 use loft_piping::LayoutPiping;
 
@@ -99,20 +99,32 @@ impl Editor {
         }
     }
 
+    /// The id that the shape has now, which may have passed to another since typing began. `None`, with a problem, if it has gone.
+    fn typed_on(&mut self, host: &mut impl Host, shape: &str, typed: &str) -> Option<String> {
+        let Some((_, id)) = self.history.typing_on.take().filter(|(name, _)| name == shape) else {
+            return Some(shape.to_owned());
+        };
+        let name = host.layout().shape_by(id).map(|it| it.name().into_owned());
+        if name.is_none() {
+            self.history.end_typing();
+            let message = format!("a colleague deleted {shape} while you were typing “{typed}”");
+            self.commit_parsed(host, "", Err(message));
+        }
+        name
+    }
+
+    /// Takes what was typed into one of the inspector's boxes.
+    pub(crate) fn type_value(&mut self, host: &mut impl Host, shape: &str, field: &str, typed: &str) -> bool {
+        let Some(shape) = self.typed_on(host, shape, typed) else { return false };
+        if field == LENGTH && host.layout().shape(&shape).is_some_and(|it| it.measured_between().is_some()) {
+            return self.set_length(host, &shape, typed);
+        }
+        self.set_value(host, &shape, field, typed)
+    }
+
     /// Sets an attribute from what was typed.
     pub(crate) fn set_value(&mut self, host: &mut impl Host, shape: &str, field: &str, typed: &str) -> bool {
-        // The shape's id may have passed to another meanwhile.
-        let shape = &match self.history.typing_on.take().filter(|(name, _)| name == shape) {
-            Some((_, id)) => match host.layout().shape_by(id) {
-                Some(shape) => shape.name().into_owned(),
-                None => {
-                    self.history.end_typing();
-                    let message = format!("a colleague deleted {shape} while you were typing “{typed}”");
-                    return self.commit_parsed(host, "", Err(message));
-                }
-            },
-            None => shape.to_owned(),
-        };
+        let Some(shape) = &self.typed_on(host, shape, typed) else { return false };
         let handled = host.layout().shape(shape).filter(|_| axis_of(field).is_some()).map(|it| it.id());
         self.end_drag();
         self.renew_seats(host, handled.as_slice());

@@ -33,6 +33,7 @@ mod history;
 mod host;
 pub mod length;
 pub mod look;
+mod measure;
 mod named;
 mod names;
 mod order;

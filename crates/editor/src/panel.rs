@@ -1,6 +1,6 @@
 //! What the panels show.
 
-use loft_layout::{AttributeView, Layout, ShapeView, Value, format_mm};
+use loft_layout::{AttributeView, LENGTH, Layout, ShapeView, Value, attribute_name, format_mm};
 use serde::Serialize;
 
 use crate::bulk::MAX_HANDLED;
@@ -10,7 +10,7 @@ use crate::geometry::{AXES, Rect};
 use crate::gesture::{Translation, offset_of};
 use crate::history::Way;
 use crate::recipes::Recipe;
-use crate::{Editor, freezes};
+use crate::{Editor, freezes, measure};
 
 const MOST_CONSTRAINTS: usize = 40;
 const MOST_NAMES: usize = 50;
@@ -78,6 +78,8 @@ enum State {
     Locked,
     /// A freeze pins or holds it.
     Frozen,
+    /// It is a pipe's length, and writing it moves an end.
+    Measured,
 }
 
 /// A value as it is typed.
@@ -102,6 +104,12 @@ impl Attribute {
         let (value, field) = (attribute.value(), attribute.field());
         let (name, text, error) = (attribute.name(), field.is_text(), value == Value::Error);
         Self { name, field: attribute.field_name().into(), value: shown(&value), text, error, state }
+    }
+
+    fn length_of(pipe: ShapeView) -> Option<Self> {
+        let value = measure::length(pipe)?;
+        let (name, error) = (attribute_name(&pipe.name(), LENGTH), value == Value::Error);
+        Some(Self { name, field: LENGTH.into(), value: shown(&value), text: false, error, state: State::Measured })
     }
 }
 
@@ -145,7 +153,7 @@ impl<'a> Shape<'a> {
             kind: shape.kind().into(),
             symbol: figure.symbol,
             bounds: figure.bounds(),
-            attributes: shape.attributes().map(Attribute::of).collect(),
+            attributes: shape.attributes().map(Attribute::of).chain(Attribute::length_of(shape)).collect(),
             constraints,
             constraint_count: *count,
             checks,

@@ -118,7 +118,7 @@ pub use twins::Trace;
 pub use value::{Value, parse_decimal, parse_held_mm, parse_mm};
 pub use verdict_states::VerdictStates;
 pub use view::{
-    AttributeView, CheckView, ConstraintView, Reach, ShapeView, attributes_in, rename_shapes, shown_values,
+    AttributeView, CheckView, ConstraintView, LENGTH, Reach, ShapeView, as_typed, attributes_in, rename_shapes, shown_values,
 };
 pub use writers::{Writer, WrittenBy};
 
@@ -161,12 +161,14 @@ pub struct Layout {
     one_value_us: Option<u64>,
     /// Whether the edit that is being made here is for a cluster at level 7.
     is_at_level_7: bool,
+    /// Whether the edit that is being made must leave each attribute its type, whatever the level.
+    keeps_types: bool,
 }
 
 loft_solver::in_pieces! {
     Layout: solver; shapes, constraints, forms, gears, freezes, posts, waiting, unjudged, reserve, rejections,
     slot_versions, writers, forgotten, latest_time, removed, curtain_calls, rising, is_judging, one_value_us,
-    is_at_level_7; checks
+    is_at_level_7, keeps_types; checks
 }
 
 impl Layout {

@@ -151,8 +151,16 @@ impl Layout {
         outcome
     }
 
+    /// Makes edits that change no attribute's type, and so mean the same at either level.
+    pub fn authoring_with_fixed_types<T>(&mut self, author: impl FnOnce(&mut Self) -> T) -> T {
+        let before = std::mem::replace(&mut self.keeps_types, true);
+        let outcome = author(self);
+        self.keeps_types = before;
+        outcome
+    }
+
     /// Whether an edit that is made here may change an attribute's type.
     pub(crate) fn may_change_types(&self) -> bool {
-        !self.is_at_level_7 || self.one_value_us.is_some()
+        !(self.is_at_level_7 || self.keeps_types) || self.one_value_us.is_some()
     }
 }

@@ -2,6 +2,7 @@
 
 mod check;
 mod inspect;
+mod length;
 mod restate;
 mod trace;
 
@@ -11,6 +12,7 @@ use loft_solver::{Attr, Con, ERROR};
 
 pub use self::check::CheckView;
 pub use self::inspect::{AttributeView, attributes_in, rename_shapes};
+pub use self::length::{LENGTH, as_typed};
 pub use self::trace::Reach;
 use crate::equation::{Slotted, split_attribute};
 use crate::field::shorthand;

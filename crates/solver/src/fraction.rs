@@ -134,6 +134,12 @@ impl Fraction {
         Some(Self { numerator: (halves + 1) / 2, denominator: 1000 })
     }
 
+    /// The nearest multiple of a step, with a tie going up, or `None` for a step of zero.
+    pub fn rounded_to(self, step: Self) -> Option<Self> {
+        let steps = self.over(step.abs())?;
+        Self::new(round(steps.numerator, steps.denominator), 1)?.times(step.abs())
+    }
+
     /// Which is greater.
     pub fn compare(self, other: Self) -> Option<Ordering> {
         Some(self.plus(other.negated())?.sign())

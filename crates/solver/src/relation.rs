@@ -42,6 +42,17 @@ pub enum Step {
     Square,
     /// Replaces the top number with its square root, to the nearest micrometre.
     Root,
+    /// Replaces the top two numbers with the multiple of the upper that is nearest to the lower.
+    Round,
+    /// Pops two numbers, and skips so many steps unless the lower compares with the upper in one of the allowed ways.
+    SkipUnless {
+        /// Whether it may be less, equal, and greater.
+        allowed: [bool; 3],
+        /// How many.
+        steps: usize,
+    },
+    /// Skips so many steps.
+    Skip(usize),
 }
 
 /// An equation over numbered terms.
@@ -211,8 +222,16 @@ pub(crate) fn run_with(
 ) -> Option<(Option<Fraction>, String)> {
     let mut stack = SmallVec::<[Fraction; 8]>::new();
     let mut output = String::new();
-    for step in steps {
+    let mut rest = steps;
+    while let Some(step) = rest.split_off_first() {
         match step {
+            Step::Skip(steps) => rest = rest.get(*steps..)?,
+            Step::SkipUnless { allowed, steps } => {
+                let (right, left) = (stack.pop()?, stack.pop()?);
+                if !allowed[(left.compare(right)? as isize + 1) as usize] {
+                    rest = rest.get(*steps..)?;
+                }
+            }
             Step::Constant(constant) => stack.push(*constant),
             Step::Term(index) => stack.push(Fraction::from_micrometres(checked(term(*index))?)),
             Step::Negate | Step::Abs | Step::Square | Step::Root => {
@@ -224,7 +243,7 @@ pub(crate) fn run_with(
                     _ => top.root()?,
                 };
             }
-            Step::Add | Step::Multiply | Step::Divide | Step::Min | Step::Max => {
+            Step::Add | Step::Multiply | Step::Divide | Step::Min | Step::Max | Step::Round => {
                 let (right, left) = (stack.pop()?, stack.pop()?);
                 stack.push(combine(step, left, right)?);
             }
@@ -245,6 +264,7 @@ fn combine(step: &Step, left: Fraction, right: Fraction) -> Option<Fraction> {
         Step::Add => left.plus(right),
         Step::Multiply => left.times(right),
         Step::Divide => left.over(right),
+        Step::Round => left.rounded_to(right),
         Step::Min => pick(Ordering::Less),
         _ => pick(Ordering::Greater),
     }

@@ -90,7 +90,14 @@ impl Run {
         if !self.random.random_ratio(self.variety, 100) {
             return linear(&[1, -1], 2);
         }
-        match self.random.random_range(0..13) {
+        match self.random.random_range(0..14) {
+            13 => {
+                let choice = Step::SkipUnless { allowed: [true, true, false], steps: 4 };
+                let (first, second) = (Step::Term(1), Step::Term(2));
+                let (zero, step) = (Step::Constant(Fraction::whole(0)), Step::Constant(Fraction::whole(3)));
+                let steps = vec![first.clone(), zero, choice, first, step, Step::Round, Step::Skip(2), second, Step::Root];
+                (Relation::formula(steps, false), 3)
+            }
             0 => linear(&[1], 1),
             1 | 10 => linear(&[1, -1, -1], 1),
             11 => linear(&[2, -1, -1, 3], 1),

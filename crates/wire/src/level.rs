@@ -36,7 +36,7 @@ impl Level {
     /// The first at which a cut settles an undo as it does any other edit.
     /// Such a cut also knows which writers are one person, and applies only the shapes of a twin's edit that has to move.
     pub const PLAIN_UNDOS: Self = Self(8);
-    /// The first at which formulas and checks have `hypot`.
+    /// The first at which formulas and checks have `hypot`, `sqrt`, `round` and `if`.
     pub const ROOTS: Self = Self(8);
     /// The first at which an attribute can change between a number and a text, and a name shows only the later of the two.
     pub const ONE_VALUE: Self = Self(8);

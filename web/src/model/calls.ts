@@ -103,7 +103,7 @@ export type Sought = { on: Subject | null, state: ThreadState | null, words: str
 
 export type Source = { attribute: string, shape: string, value: string, how: How, writer: string, own: boolean, timeMs: number, };
 
-export type State = "source" | "follows" | "rides" | "locked" | "frozen";
+export type State = "source" | "follows" | "rides" | "locked" | "frozen" | "measured";
 
 export type Subject = { "shape": string } | { "place": [number, number] } | { "branch": string };
 

@@ -12,7 +12,12 @@ impl Draft<'_> {
         let [.., is_claimed] = self.layout.claims(name);
         check_free("check", name, self.layout.raw().check_named(name).is_some(), is_claimed)?;
         let explain = |refusal: Refusal| refusal.within(name, rule);
-        let statement = Statement::new(rule).map_err(explain)?;
+        let typed = Statement::new(rule).map_err(explain)?;
+        let spelled = self.layout.with_lengths(&typed);
+        let statement = match &spelled {
+            Some(text) => typed.check_grammar().and_then(|()| Statement::new(text)).map_err(explain)?,
+            None => typed,
+        };
         let op = self.bind_check(name, &statement).map_err(explain)?;
         self.note_given(&statement)?;
         self.push(op)

@@ -47,15 +47,18 @@ impl Draft<'_> {
         let [_, is_claimed, _] = self.layout.claims(name);
         check_free("constraint", name, self.layout.raw().constraint_named(name).is_some(), is_claimed)?;
         let explain = |refusal: Refusal| refusal.within(name, eq);
-        let statement = &Statement::new(eq).map_err(explain)?;
+        let typed = &Statement::new(eq).map_err(explain)?;
+        let spelled = self.layout.with_lengths(typed);
+        let spelled = spelled.as_deref().map(Statement::new).transpose().map_err(explain)?;
+        let statement = spelled.as_ref().unwrap_or(typed);
         let source = Source { statement, adjust, computes };
         let bound = self.bind(name, &source);
         self.new_output = None;
         let (op, may_turn_a_gear) = bound.map_err(|refusal| {
             // A mistake of grammar is the likelier cause of any failure, and has a place in the text as typed.
-            let refusal = explain(statement.check_grammar().err().unwrap_or(refusal));
+            let refusal = explain(typed.check_grammar().err().unwrap_or(refusal));
             let is_rule = statement.is_inequality() && self.bind_check(name, statement).is_ok();
-            if is_rule { refusal.offering(statement.as_rule()) } else { refusal }
+            if is_rule { refusal.offering(typed.as_rule()) } else { refusal }
         })?;
 
         self.note_given(statement)?;
@@ -87,7 +90,7 @@ impl Draft<'_> {
             // A formula that does not hold asks for a change, which a check would never make.
             let solver = self.layout.raw().solver();
             let is_rule = !statement.is_one_way() || solver.holds(con, solver.term(con, 0));
-            return Err(if is_rule { refusal.offering(statement.as_rule()) } else { refusal });
+            return Err(if is_rule { refusal.offering(typed.as_rule()) } else { refusal });
         }
         let solver = self.layout.raw().solver();
         let holds = solver.holds(con, solver.term(con, 0));

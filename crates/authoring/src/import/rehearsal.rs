@@ -51,7 +51,7 @@ impl Rehearsal {
         let (request, last) = (Request::Batch(requests).in_gesture(GESTURE), self.last.take());
         let crew = Crew::for_items(last.as_ref().map_or(0, |(edit, _)| THING_WEIGHT * edit.ops.len()));
         // Its ops are sent as they are, at any level, and nobody else can write to its shapes.
-        let author = || layout.authoring_at_level_7(true, |layout| layout.author(self.writer, 0, &request));
+        let author = || layout.authoring_with_fixed_types(|layout| layout.author(self.writer, 0, &request));
         let (packed, authored) = crew.both(|| last.map(packed), author);
         self.loads.extend(packed);
         let authored = authored?;

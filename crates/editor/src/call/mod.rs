@@ -188,7 +188,7 @@ calls! { |editor, host, layout|
     BeginTyping(shape: Option<String>) -> () = editor.history.begin_typing(layout, shape);
     /// The same for the next `import`.
     BeginImport() -> () = editor.history.importing = Some(layout.sight());
-    SetValue(shape: String, field: String, typed: String) -> bool = editor.set_value(host, &shape, &field, &typed);
+    SetValue(shape: String, field: String, typed: String) -> bool = editor.type_value(host, &shape, &field, &typed);
     AddAttribute(shape: String, field: String, typed: String) -> bool =
         editor.add_attribute(host, &shape, &field, &typed);
     SetAll(field: String, typed: String) -> bool = editor.set_all(host, &field, &typed);

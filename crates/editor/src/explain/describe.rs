@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use loft_layout::{ConstraintView, Field, NormalForm, adds_constant, attributes_in, format_mm};
+use loft_layout::{as_typed, ConstraintView, Field, NormalForm, adds_constant, attributes_in, format_mm};
 use serde::Serialize;
 
 use crate::figure::axis_of;
@@ -72,7 +72,7 @@ pub fn describe(constraint: &ConstraintView) -> Described {
         pending: constraint.is_pending(),
         broken: output.is_some() && !constraint.holds(),
         gap: gap.map(format_mm),
-        eq,
+        eq: as_typed(eq, constraint.shapes()),
         named,
     }
 }

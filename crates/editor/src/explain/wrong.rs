@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use loft_layout::{CheckView, Layout, ShapeView, format_mm};
+use loft_layout::{as_typed, CheckView, Layout, ShapeView, format_mm};
 use loft_piping::{CheckPiping, EndView, LayoutPiping, Problem, ProblemKind, Remedy, ShapePiping};
 use serde::Serialize;
 
@@ -151,7 +151,7 @@ impl Watched {
         let watched = |(check, problem): &(CheckView, Option<Problem>)| {
             let rule = check.rule();
             let (title, broken) = (in_words(&rule, false), problem.as_ref().map(shortfall));
-            Self { name: check.name().into(), title, rule, broken }
+            Self { name: check.name().into(), title, rule: as_typed(rule, check.shapes()), broken }
         };
         (checks.iter().take(MOST_CHECKS).map(watched).collect(), checks.len())
     }

@@ -10,6 +10,7 @@ mod dimensions;
 mod ends;
 mod facings;
 mod filter;
+mod formulas;
 mod frames;
 mod gestures;
 mod history;

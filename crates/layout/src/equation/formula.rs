@@ -50,6 +50,7 @@ impl Program {
     pub fn text(&mut self, expr: &Expr) -> Result<(), Refusal> {
         let step = match expr {
             Expr::Join(parts) => return parts.iter().try_for_each(|part| self.text(part)),
+            Expr::Call(Function::If(allowed), arguments) => return self.choose(*allowed, arguments, Self::text),
             Expr::Text(text) => Step::AppendText(text.clone()),
             Expr::Attribute(term) if term.1.is_text() => Step::AppendTerm(self.input(term)?),
             number => self.number(number).map(|()| Step::AppendNumber)?,
@@ -64,6 +65,13 @@ impl Program {
             Expr::Attribute(term) if !term.1.is_text() => Step::Term(self.input(term)?),
             Expr::Negate(inner) => self.number(inner).map(|()| Step::Negate)?,
             Expr::Call(Function::Abs, arguments) => self.number(&arguments[0]).map(|()| Step::Abs)?,
+            Expr::Call(Function::Sqrt, arguments) => self.number(&arguments[0]).map(|()| Step::Root)?,
+            Expr::Call(Function::Round, arguments) => {
+                return self.fold(arguments.iter().map(|a| (a, Step::Round)));
+            }
+            Expr::Call(Function::If(allowed), arguments) => {
+                return self.choose(*allowed, arguments, Self::number);
+            }
             Expr::Call(Function::Min, arguments) => {
                 return self.fold(arguments.iter().map(|a| (a, Step::Min)));
             }
@@ -87,6 +95,24 @@ impl Program {
             }
         };
         self.steps.push(step);
+        Ok(())
+    }
+
+    /// Only the result that is chosen is worked out, so an error in the other does not show.
+    fn choose(
+        &mut self,
+        allowed: [bool; 3],
+        arguments: &[Expr],
+        result: fn(&mut Self, &Expr) -> Result<(), Refusal>,
+    ) -> Result<(), Refusal> {
+        arguments[..2].iter().try_for_each(|it| self.number(it))?;
+        let mut apart = |expr| {
+            let start = self.steps.len();
+            result(self, expr).map(|()| self.steps.split_off(start))
+        };
+        let (first, second) = (apart(&arguments[2])?, apart(&arguments[3])?);
+        self.steps.push(Step::SkipUnless { allowed, steps: first.len() + 1 });
+        self.steps.extend(first.into_iter().chain([Step::Skip(second.len())]).chain(second));
         Ok(())
     }
 

@@ -28,6 +28,21 @@ pub(crate) struct Token<'a> {
     pub span: Range<usize>,
 }
 
+impl Token<'_> {
+    pub fn is_symbol(&self, symbols: &[&str]) -> bool {
+        matches!(self.kind, Kind::Symbol(symbol) if symbols.contains(&symbol))
+    }
+}
+
+/// The place of the sign between two sides: the first that is outside all brackets.
+pub(super) fn sign_in(tokens: &[Token]) -> Option<usize> {
+    let mut depth = 0;
+    tokens.iter().position(|token| {
+        depth += i32::from(token.is_symbol(&["("])) - i32::from(token.is_symbol(&[")"]));
+        depth == 0 && token.is_symbol(&["=", ":=", "<=", ">=", "<", ">"])
+    })
+}
+
 /// A refusal that points at a byte of the equation.
 pub(crate) fn error_at(source: &str, at: usize, problem: &str) -> Refusal {
     Refusal::malformed(format!("{problem}, at column {}", source[..at].chars().count() + 1))
@@ -112,10 +127,9 @@ fn token(rest: &str, at: usize) -> Result<(Kind<'_>, usize), &'static str> {
         }
         b':' if rest.starts_with(":=") => Ok((Kind::Symbol(&rest[..2]), 2)),
         b'<' | b'>' if rest[1..].starts_with('=') => Ok((Kind::Symbol(&rest[..2]), 2)),
-        b'<' | b'>' => Err("only a check can compare, and it uses <=, >= or ="),
         _ if rest.starts_with('≤') => Ok((Kind::Symbol("<="), '≤'.len_utf8())),
         _ if rest.starts_with('≥') => Ok((Kind::Symbol(">="), '≥'.len_utf8())),
-        b'=' | b'+' | b'-' | b'*' | b'/' | b'&' | b'(' | b')' | b',' => Ok((Kind::Symbol(&rest[..1]), 1)),
+        b'=' | b'<' | b'>' | b'+' | b'-' | b'*' | b'/' | b'&' | b'(' | b')' | b',' => Ok((Kind::Symbol(&rest[..1]), 1)),
         _ => {
             let (shape, length) = name(rest).ok_or_else(|| no_name(rest, "this character cannot be here"))?;
             let Some(after) = rest[length..].strip_prefix('.') else {

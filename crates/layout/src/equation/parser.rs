@@ -6,7 +6,6 @@ use loft_solver::Fraction;
 
 use super::MAX_NESTING;
 use super::lexer::{Kind, Token, error_at};
-use super::roots::HYPOT;
 use crate::field::shorthand;
 use crate::{Field, Reason, Refusal};
 
@@ -19,7 +18,21 @@ pub(crate) enum Function {
     Max,
     Abs,
     Hypot,
+    Sqrt,
+    Round,
+    /// Its arguments are the two that it compares, and its two results. It takes the first of those if the first that it compares
+    /// is less, equal or greater, as these allow.
+    If([bool; 3]),
 }
+
+/// The signs that `if` compares with, each with whether it allows less, equal and greater.
+pub(super) const COMPARISONS: [(&str, [bool; 3]); 5] = [
+    ("<", [true, false, false]),
+    ("<=", [true, true, false]),
+    ("=", [false, true, false]),
+    (">=", [false, true, true]),
+    (">", [false, false, true]),
+];
 
 pub(crate) enum Expr {
     Number(Fraction),
@@ -31,6 +44,18 @@ pub(crate) enum Expr {
     Product(Vec<(bool, Expr)>),
     Join(Vec<Expr>),
     Call(Function, Vec<Expr>),
+}
+
+impl Expr {
+    /// Whether it gives a text.
+    pub fn is_text(&self) -> bool {
+        match self {
+            Self::Text(_) | Self::Join(_) => true,
+            Self::Attribute(term) => term.1.is_text(),
+            Self::Call(Function::If(_), arguments) => arguments[2..].iter().any(Self::is_text),
+            _ => false,
+        }
+    }
 }
 
 /// What stands between the two sides.
@@ -68,6 +93,9 @@ pub(crate) fn parse<'a>(
         Some(":=") => Sign::OneWay,
         Some("<=") => Sign::AtMost,
         Some(_) => Sign::AtLeast,
+        None if parser.is_at(&["<", ">"]) => {
+            return Err(parser.error("only `if` can compare with < or >: use <=, >= or ="));
+        }
         None => return Err(parser.error("expected = or :=, or in a check =, <= or >=")),
     };
     let right = parser.join()?;
@@ -97,6 +125,10 @@ impl<'a, F: FnMut(&str, &str) -> Option<Term>> Parser<'a, F> {
             _ => "",
         };
         error_at(self.source, at, &format!("{problem}{advice}"))
+    }
+
+    fn is_at(&self, symbols: &[&str]) -> bool {
+        self.rest.first().is_some_and(|token| token.is_symbol(symbols))
     }
 
     fn take(&mut self, symbols: &[&str]) -> Option<&'a str> {
@@ -170,9 +202,12 @@ impl<'a, F: FnMut(&str, &str) -> Option<Term>> Parser<'a, F> {
             Some(Kind::Word("min")) => return self.call(Function::Min),
             Some(Kind::Word("max")) => return self.call(Function::Max),
             Some(Kind::Word("abs")) => return self.call(Function::Abs),
-            Some(Kind::Word(HYPOT)) => return self.call(Function::Hypot),
+            Some(Kind::Word("hypot")) => return self.call(Function::Hypot),
+            Some(Kind::Word("sqrt")) => return self.call(Function::Sqrt),
+            Some(Kind::Word("round")) => return self.call(Function::Round),
+            Some(Kind::Word("if")) => return self.choice(),
             Some(Kind::Word(word)) => {
-                let forms = "an attribute, like V1.x or 'P-101'.y1, nor min, max, abs or hypot";
+                let forms = "an attribute, like V1.x or 'P-101'.y1, nor min, max, abs, sqrt, hypot, round or if";
                 return Err(self.error(&format!("{word:.80} is neither {forms}")));
             }
             Some(Kind::Symbol(_)) | None => {
@@ -199,9 +234,31 @@ impl<'a, F: FnMut(&str, &str) -> Option<Term>> Parser<'a, F> {
     fn call(&mut self, function: Function) -> Result<Expr, Refusal> {
         self.rest = &self.rest[1..];
         self.expect("(")?;
-        let arguments =
-            if function == Function::Abs { vec![self.join()?] } else { self.separated(",", Self::join)? };
+        let arguments = match function {
+            Function::Abs | Function::Sqrt => vec![self.join()?],
+            Function::Round => vec![self.join()?, self.next_argument("a step, as in round(A.x, 600)")?],
+            _ => self.separated(",", Self::join)?,
+        };
         self.expect(")")?;
         Ok(Expr::Call(function, arguments))
+    }
+
+    fn choice(&mut self) -> Result<Expr, Refusal> {
+        const EXAMPLE: &str = "as in if(A.w <= 100, 20, 30)";
+        self.rest = &self.rest[1..];
+        self.expect("(")?;
+        let left = self.join()?;
+        let Some((_, allowed)) = COMPARISONS.into_iter().find(|(sign, _)| self.take(&[sign]).is_some()) else {
+            return Err(self.error(&format!("expected <, <=, =, >= or >, {EXAMPLE}")));
+        };
+        let (right, result) = (self.join()?, format!("a result, {EXAMPLE}"));
+        let arguments = vec![left, right, self.next_argument(&result)?, self.next_argument(&result)?];
+        self.expect(")")?;
+        Ok(Expr::Call(Function::If(allowed), arguments))
+    }
+
+    fn next_argument(&mut self, what: &str) -> Result<Expr, Refusal> {
+        self.take(&[","]).ok_or_else(|| self.error(&format!("expected a comma and {what}")))?;
+        self.join()
     }
 }

@@ -1,17 +1,17 @@
-//! Telling which edits use `hypot`, which a program from before level 8 cannot read.
+//! Telling which edits use functions that a program from before level 8 cannot read.
 
-use super::lexer::{Kind, template_tokens};
+use super::lexer::{Kind, Token, template_tokens};
 use crate::{Edit, ImportStep, Op, Reason, Refusal, Request};
 
-pub(super) const HYPOT: &str = "hypot";
+const NEW_FUNCTIONS: [&str; 4] = ["hypot", "sqrt", "round", "if"];
 
 fn takes_a_root(text: &str) -> bool {
-    text.contains(HYPOT)
-        && template_tokens(text).is_ok_and(|all| all.iter().any(|it| matches!(it.kind, Kind::Word(HYPOT))))
+    let is_new = |token: &Token| matches!(token.kind, Kind::Word(it) if NEW_FUNCTIONS.contains(&it));
+    NEW_FUNCTIONS.iter().any(|it| text.contains(it)) && template_tokens(text).is_ok_and(|all| all.iter().any(is_new))
 }
 
 impl Request {
-    /// Whether one of its formulas or checks uses `hypot`.
+    /// Whether one of its formulas or checks uses such a function.
     pub fn takes_roots(&self) -> bool {
         match self {
             Self::Define { eq: text, .. } | Self::Check { rule: text, .. } => takes_a_root(text),
@@ -23,7 +23,7 @@ impl Request {
 }
 
 impl Edit {
-    /// Whether one of an encoded edit's formulas or checks uses `hypot`.
+    /// Whether one of an encoded edit's formulas or checks uses such a function.
     pub fn takes_roots(encoded: &[u8]) -> bool {
         let has_one = |op: &Op| match op {
             Op::Template(template) | Op::Check { rule: template, .. } => takes_a_root(&template.text),
@@ -34,8 +34,8 @@ impl Edit {
 }
 
 impl Refusal {
-    /// For an edit that uses `hypot` in a cluster that has not been raised to level 8.
+    /// For an edit that uses one in a cluster that has not been raised to level 8.
     pub fn of_roots() -> Self {
-        Self::new(Reason::Limit, "hypot cannot be used until `loft cluster upgrade` has finished")
+        Self::new(Reason::Limit, "hypot, sqrt, round and if cannot be used until `loft cluster upgrade` has finished")
     }
 }

@@ -8,7 +8,7 @@ use super::Template;
 use super::compile::parse_template;
 use super::formula::Program;
 use super::lexer::template_tokens;
-use super::parser::{Expr, Sign, Term};
+use super::parser::{Sign, Term};
 use crate::Refusal;
 
 /// A compiled template of a check.
@@ -35,18 +35,14 @@ pub enum Outcome {
     Fails,
 }
 
-fn is_text(expr: &Expr) -> bool {
-    matches!(expr, Expr::Text(_) | Expr::Join(_)) || matches!(expr, Expr::Attribute(term) if term.1.is_text())
-}
-
 impl Rule {
     pub fn compile(template: &Template) -> Result<Self, Refusal> {
         let (equation, shapes) = parse_template(template, &template_tokens(&template.text)?)?;
-        let (sign, text) = (equation.sign, is_text(&equation.left));
+        let (sign, text) = (equation.sign, equation.left.is_text());
         let mistake = match sign {
             Sign::OneWay => Some("a check computes nothing, so it uses =, <= or >= and not :="),
             _ if shapes == 0 => Some("it names no attribute"),
-            _ if text != is_text(&equation.right) => Some("it compares a text with a number"),
+            _ if text != equation.right.is_text() => Some("it compares a text with a number"),
             Sign::AtMost | Sign::AtLeast if text => Some("texts can only be compared with ="),
             _ => None,
         };

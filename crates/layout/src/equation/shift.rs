@@ -5,7 +5,7 @@
 
 use loft_solver::{Fraction, format_mm};
 
-use super::lexer::{Kind, Token, tokens};
+use super::lexer::{Kind, Token, sign_in, tokens};
 use super::parser::{Expr, Function, Sign, parse};
 use crate::Field;
 use crate::field::shorthand;
@@ -42,7 +42,13 @@ fn growth(expr: &Expr, by: &[i64]) -> Option<Fraction> {
         Expr::Attribute((term, _)) => Some(Fraction::from_micrometres(by[*term])),
         Expr::Negate(inner) => Some(growth(inner, by)?.negated()),
         Expr::Sum(items) => items.iter().try_fold(ZERO, |sum, item| sum.plus(growth(item, by)?)),
-        Expr::Call(Function::Abs | Function::Hypot, items) => all_by(items, ZERO),
+        Expr::Call(Function::Abs | Function::Hypot | Function::Sqrt | Function::Round, items) => {
+            all_by(items, ZERO)
+        }
+        Expr::Call(Function::If(_), items) => {
+            all_by(&items[..2], growth(&items[0], by)?)?;
+            all_by(&items[2..], growth(&items[2], by)?)
+        }
         Expr::Call(_, items) => all_by(items, growth(items.first()?, by)?),
         Expr::Product(factors) => {
             let variables = || factors.iter().filter(|(_, factor)| constant(factor).is_none());
@@ -65,7 +71,11 @@ fn growth(expr: &Expr, by: &[i64]) -> Option<Fraction> {
 pub(super) fn is_relative(text: &str, tokens: &[Token]) -> bool {
     fn quotes_a_place(expr: &Expr, by: &[i64]) -> bool {
         let is_fixed = |it| growth(it, by).is_some_and(Fraction::is_zero) && !quotes_a_place(it, by);
-        matches!(expr, Expr::Join(items) if !items.iter().all(is_fixed))
+        match expr {
+            Expr::Join(items) => !items.iter().all(is_fixed),
+            Expr::Call(Function::If(_), items) if expr.is_text() => !items[2..].iter().all(is_fixed),
+            _ => false,
+        }
     }
     let stays = |by| {
         let mut distances = Vec::new();
@@ -89,10 +99,6 @@ fn signed(amount: i64) -> String {
     }
 }
 
-pub(super) fn is_symbol(token: &Token, symbols: &[&str]) -> bool {
-    matches!(token.kind, Kind::Symbol(symbol) if symbols.contains(&symbol))
-}
-
 fn micrometres(amount: Fraction) -> Option<i64> {
     amount
         .to_micrometres()
@@ -105,14 +111,14 @@ fn with_added(text: &str, tokens: &[Token], amount: i64) -> String {
     let sum = |number: Fraction| micrometres(number)?.checked_add(amount);
     let folded = match tokens {
         [_, Token { kind: Kind::Number(number), span }, rest @ ..]
-            if rest.first().is_none_or(|next| is_symbol(next, &["+", "-"])) =>
+            if rest.first().is_none_or(|next| next.is_symbol(&["+", "-"])) =>
         {
             sum(*number).map(|sum| format!("{}{}{}", &text[..span.start], format_mm(sum), &text[span.end..]))
         }
         [_, .., operand, sign, Token { kind: Kind::Number(number), .. }]
-            if is_symbol(sign, &["+", "-"]) && !matches!(operand.kind, Kind::Symbol(it) if it != ")") =>
+            if sign.is_symbol(&["+", "-"]) && !matches!(operand.kind, Kind::Symbol(it) if it != ")") =>
         {
-            let number = if is_symbol(sign, &["-"]) { number.negated() } else { *number };
+            let number = if sign.is_symbol(&["-"]) { number.negated() } else { *number };
             sum(number).map(|sum| format!("{}{}", &text[..operand.span.end], signed(sum)))
         }
         _ => None,
@@ -124,7 +130,7 @@ fn with_added(text: &str, tokens: &[Token], amount: i64) -> String {
 /// before. `further` gives how far a shape's further number has changed with that. `None` if it cannot be read.
 pub fn shift_equation(text: &str, by: [i64; 2], further: impl Fn(&str, &str) -> i64) -> Option<String> {
     let tokens = tokens(text).ok()?;
-    let relation = tokens.iter().position(|token| is_symbol(token, &["=", ":=", "<=", ">="]))?;
+    let relation = sign_in(&tokens)?;
     let moved = |shape: &str, field: &Field| distance(field, by) + further(shape, field.name());
     let mut distances = Vec::new();
     let resolve = |shape: &str, field: &str| {

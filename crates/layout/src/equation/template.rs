@@ -8,7 +8,7 @@ use std::fmt::Write;
 use loft_solver::{Relation, format_mm};
 use serde::{Deserialize, Serialize};
 
-use super::lexer::{Kind, Token, quoted, template_tokens, tokens};
+use super::lexer::{Kind, Token, quoted, sign_in, template_tokens, tokens};
 use super::parser::{Term, parse};
 use crate::bounds::{clipped, clipped_if_any};
 use crate::{Field, Refusal, parse_mm};
@@ -117,14 +117,28 @@ impl<'a> Statement<'a> {
         })
     }
 
+    /// Its text with some attributes replaced, or `None` if `replacement` gives nothing for any. That is given a shape and a
+    /// field. The left of a `:=` stays.
+    pub fn replacing(&self, replacement: impl Fn(&str, &str) -> Option<String>) -> Option<String> {
+        let (mut text, mut done) = (String::new(), 0);
+        for token in self.tokens.iter().skip(self.is_one_way().into()) {
+            if let Kind::Attribute { shape, field, .. } = &token.kind
+                && let Some(new) = replacement(shape, field)
+            {
+                text.extend([&self.source[std::mem::replace(&mut done, token.span.end)..token.span.start], &new]);
+            }
+        }
+        (done > 0).then(|| text + &self.source[done..])
+    }
+
     /// Whether it is a one-way formula.
     pub fn is_one_way(&self) -> bool {
         self.has_symbol(":=")
     }
 
-    /// Whether it has `<=` or `>=`.
+    /// Whether `<=` or `>=` stands between its sides.
     pub fn is_inequality(&self) -> bool {
-        self.has_symbol("<=") || self.has_symbol(">=")
+        sign_in(&self.tokens).is_some_and(|at| self.tokens[at].is_symbol(&["<=", ">="]))
     }
 
     /// The same as the rule of a check, which has `=` for `:=`.

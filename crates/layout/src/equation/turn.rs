@@ -5,8 +5,9 @@
 
 use std::ops::Range;
 
-use super::lexer::{Kind, Token, attribute_name, tokens};
-use super::shift::{is_relative, is_symbol};
+use super::lexer::{Kind, Token, attribute_name, sign_in, tokens};
+use super::parser::COMPARISONS;
+use super::shift::is_relative;
 
 /// What has become of an attribute.
 pub struct Successor {
@@ -28,7 +29,7 @@ fn split<'t, 'a>(
 ) -> Vec<(Option<&'t Token<'a>>, &'t [Token<'a>])> {
     let (mut pieces, mut before, mut start, mut depth) = (Vec::new(), None, 0, 0);
     for (at, token) in tokens.iter().enumerate() {
-        depth += i32::from(is_symbol(token, &["("])) - i32::from(is_symbol(token, &[")"]));
+        depth += i32::from(token.is_symbol(&["("])) - i32::from(token.is_symbol(&[")"]));
         if depth == 0 && parts(at) {
             pieces.extend((at > start).then(|| (before, &tokens[start..at])));
             (before, start) = (Some(token), at + 1);
@@ -39,22 +40,28 @@ fn split<'t, 'a>(
 }
 
 fn between<'t, 'a>(tokens: &'t [Token<'a>], symbols: &[&str]) -> Vec<&'t [Token<'a>]> {
-    split(tokens, |at| is_symbol(&tokens[at], symbols)).into_iter().map(|(_, piece)| piece).collect()
+    split(tokens, |at| tokens[at].is_symbol(symbols)).into_iter().map(|(_, piece)| piece).collect()
 }
 
 /// The terms of a sum, each with its sign if it has one.
 fn terms<'t, 'a>(sum: &'t [Token<'a>]) -> Vec<(Option<&'t Token<'a>>, &'t [Token<'a>])> {
     let is_after_operator = |at: usize| at > 0 && matches!(sum[at - 1].kind, Kind::Symbol(it) if it != ")");
-    split(sum, |at| is_symbol(&sum[at], &["+", "-"]) && !is_after_operator(at))
+    split(sum, |at| sum[at].is_symbol(&["+", "-"]) && !is_after_operator(at))
 }
 
 /// The factors of a term: of each, its first token after any signs, and what it has in brackets.
 fn factors<'t, 'a>(term: &'t [Token<'a>]) -> impl Iterator<Item = (&'t Token<'a>, &'t [Token<'a>])> {
     between(term, &["*", "/"]).into_iter().filter_map(|factor| {
-        let head = factor.iter().find(|it| !is_symbol(it, &["+", "-"]))?;
-        let open = factor.iter().position(|it| is_symbol(it, &["("]));
+        let head = factor.iter().find(|it| !it.is_symbol(&["+", "-"]))?;
+        let open = factor.iter().position(|it| it.is_symbol(&["("]));
         Some((head, open.map_or(&[][..], |open| &factor[open + 1..factor.len() - 1])))
     })
+}
+
+/// The comparison in the brackets of an `if`, and its results.
+fn parts_of_choice<'t, 'a>(inside: &'t [Token<'a>]) -> (&'t [Token<'a>], &'t [Token<'a>]) {
+    let comparison = between(inside, &[","])[0];
+    (comparison, &inside[comparison.len() + 1..])
 }
 
 impl<F: Fn(&str, &str) -> Option<Successor>> Turner<'_, F> {
@@ -71,6 +78,7 @@ impl<F: Fn(&str, &str) -> Option<Successor>> Turner<'_, F> {
                 (self.successor)(shape, field).is_some_and(|it| it.is_reversed)
             }
             Kind::Word("min" | "max") | Kind::Symbol(_) => self.reverses(inside),
+            Kind::Word("if") => self.reverses(parts_of_choice(inside).1),
             _ => false,
         }
     }
@@ -89,7 +97,7 @@ impl<F: Fn(&str, &str) -> Option<Successor>> Turner<'_, F> {
                 let start = term[0].span.start;
                 self.changes.push(match sign {
                     None => (start..start, "-".into()),
-                    Some((sign, _)) if is_symbol(sign, &["+"]) => (sign.span.clone(), "-".into()),
+                    Some((sign, _)) if sign.is_symbol(&["+"]) => (sign.span.clone(), "-".into()),
                     Some((sign, leads)) => (sign.span.clone(), if leads { "" } else { "+" }.into()),
                 });
             }
@@ -108,10 +116,28 @@ impl<F: Fn(&str, &str) -> Option<Successor>> Turner<'_, F> {
             _ => None,
         };
         self.changes.extend(new.map(|new| (head.span.clone(), new)));
-        if !inside.is_empty() {
-            self.restate(inside, self.reverses(inside));
+        match head.kind {
+            Kind::Word("if") => {
+                let (comparison, results) = parts_of_choice(inside);
+                self.restate_sides(comparison);
+                self.restate(results, is_reversed);
+            }
+            Kind::Word("sqrt" | "round") => self.restate(inside, false),
+            _ if inside.is_empty() => {}
+            _ => self.restate(inside, self.reverses(inside)),
         }
         is_reversed
+    }
+
+    /// Has two sides and the sign between them say the same.
+    fn restate_sides(&mut self, tokens: &[Token]) {
+        let at = sign_in(tokens).expect("it has been parsed");
+        let is_negated = self.reverses(&tokens[..at]);
+        self.restate(&tokens[..at], is_negated);
+        self.restate(&tokens[at + 1..], is_negated);
+        let mut opposites = COMPARISONS.iter().zip(COMPARISONS.iter().rev());
+        let opposite = opposites.find(|(it, _)| is_negated && tokens[at].is_symbol(&[it.0]));
+        self.changes.extend(opposite.map(|(_, it)| (tokens[at].span.clone(), it.0.into())));
     }
 }
 
@@ -119,16 +145,8 @@ impl<F: Fn(&str, &str) -> Option<Successor>> Turner<'_, F> {
 /// and a field, and gives nothing for one that stays. `None` if the text depends on where the shapes are, or cannot be read.
 pub fn turn_equation(text: &str, successor: impl Fn(&str, &str) -> Option<Successor>) -> Option<String> {
     let tokens = tokens(text).ok().filter(|tokens| is_relative(text, tokens))?;
-    let at = tokens.iter().position(|token| is_symbol(token, &["=", ":=", "<=", ">="]))?;
     let mut turner = Turner { successor: &successor, changes: Vec::new() };
-    let is_negated = turner.reverses(&tokens[..at]);
-    turner.restate(&tokens[..at], is_negated);
-    turner.restate(&tokens[at + 1..], is_negated);
-    for (from, to) in [("<=", ">="), (">=", "<=")] {
-        turner.changes.extend(
-            (is_negated && is_symbol(&tokens[at], &[from])).then(|| (tokens[at].span.clone(), to.into())),
-        );
-    }
+    turner.restate_sides(&tokens);
     turner.changes.sort_by_key(|(span, _)| (span.start, span.end));
     let (mut turned, mut done) = (String::new(), 0);
     for (span, new) in &turner.changes {
@@ -159,6 +177,9 @@ mod tests {
             ["P.x2 - P.x1 >= 600", "P.x2 - P.x1 <= -600"],
             ["abs(P.x1 - (A.x + 5)) <= 0.001", "abs(P.x1 - (A.right - 5)) <= 0.001"],
             ["A.n := (P.x2 - P.x1) * (B.cx - A.cx) + 1", "A.n := (P.x2 - P.x1) * (B.cx - A.cx) + 1"],
+            ["C.x := if(A.x < B.x + 5, A.right, B.x) + 1", "C.right := if(A.right > B.right - 5, A.x, B.right) - 1"],
+            ["if(A.w <= P.x2 - P.x1, 1, 2) >= A.n", "if(A.w <= -P.x2 + P.x1, 1, 2) >= A.n"],
+            ["A.n := round(P.x2 - P.x1, 5) + sqrt(P.x1 - A.cx)", "A.n := round(-P.x2 + P.x1, 5) + sqrt(-P.x1 + A.cx)"],
             [r#"L.label := "a+b" & (P.x2 - P.x1)"#, r#"L.label := "a+b" & -(P.x2 - P.x1)"#],
         ] {
             assert_eq!([mirrored(one).unwrap(), mirrored(other).unwrap()], [other, one]);
@@ -168,7 +189,7 @@ mod tests {
     #[test]
     fn one_that_depends_on_where_its_shapes_are_has_none() {
         for text in
-            ["A.x := 12", "B.x = 500 - A.x", "A.x = B.y", "A.x >= 0", r#"L.label := "at " & A.x"#, "A.x ="]
+            ["A.x := 12", "B.x = 500 - A.x", "A.x = B.y", "A.x >= 0", "B.x := round(A.x, 500)", "A.w := if(A.x <= 0, 1, 2)", r#"L.label := if(A.w = 1, "a", A.x)"#, r#"L.label := "at " & A.x"#, "A.x ="]
         {
             assert_eq!(mirrored(text), None, "{text}");
         }

@@ -10,14 +10,14 @@ fn is_comma(token: &Token) -> bool {
     matches!(token.kind, Kind::Symbol(","))
 }
 
-/// For each comma that stands between the arguments of `min` or `max`, how many such commas that call has.
+/// For each comma that stands between a function's arguments, how many such commas that call has.
 fn commas_of_calls(tokens: &[Token]) -> Vec<usize> {
     let (mut open, mut call_of) = (Vec::new(), vec![None; tokens.len()]);
     let mut counts = vec![0; tokens.len()];
     for (at, token) in tokens.iter().enumerate() {
         match token.kind {
             Kind::Symbol("(") => {
-                let is_call = at > 0 && matches!(tokens[at - 1].kind, Kind::Word("min" | "max" | "hypot"));
+                let is_call = at > 0 && matches!(tokens[at - 1].kind, Kind::Word(it) if !["abs", "sqrt"].contains(&it));
                 open.push(is_call.then_some(at));
             }
             Kind::Symbol(")") => drop(open.pop()),

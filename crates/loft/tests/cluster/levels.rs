@@ -398,7 +398,10 @@ fn hypot_is_refused_until_the_level_is_raised() {
         loft().args(["branch", "create", "b", "--cluster"]).arg(cluster.path()).status().unwrap().success()
     );
     Copy::open_as(loft(), &cluster.path(), "a", &["--branch", "b"]).sync().ask(formula.clone(), "refused");
-    for edit in [&formula, &check] {
+    copy.save(json!({"op": "create", "shape": "P", "kind": "pipe"}));
+    copy.ask(json!({"op": "define", "constraint": "c", "eq": "hypot.y := P.length"}), "refused");
+    let choice = json!({"op": "define", "constraint": "c", "eq": "hypot.y := if(P.x1 < 1, 2, 3)"});
+    for edit in [&formula, &check, &choice] {
         let refusal = copy.ask(edit.clone(), "refused");
         assert!(refusal["message"].as_str().unwrap().contains("loft cluster upgrade"), "{refusal}");
         let (_, draft) = api.text("drafts", Some(edit.to_string()));

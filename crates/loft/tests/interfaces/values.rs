@@ -141,3 +141,21 @@ fn an_error_value_is_null_and_counts_as_a_violation_until_its_cause_is_gone() {
     user.sees(json!({"B.w": 12.5, "C.w": 100_000_000}));
     user.check();
 }
+
+#[test]
+fn roots_steps_choices_and_lengths_agree_with_the_checker() {
+    let yard = Yard::small();
+    let mut user = yard.user(0);
+    user.create("P", "pipe", json!({"x2": 300, "y2": 400}));
+    user.create("A", "box", json!({}));
+    user.define("w", "A.w := P.length");
+    user.define("h", "A.h := sqrt(P.length * 2)");
+    user.define("x", "A.x := round(P.x2, 600)");
+    user.define("y", "A.y := if(P.y2 <= 0, -1, 1200 / P.y2)");
+    user.define("label", r#"A.label := if(P.length > 450, "long", "short") & " pipe""#);
+    user.sees(json!({"A.w": 500, "A.h": 31.623, "A.x": 600, "A.y": 3, "A.label": "long pipe"}));
+    user.check();
+    user.set(json!({"P.x2": -301, "P.y2": 0}));
+    user.sees(json!({"A.w": 301, "A.h": 24.536, "A.x": -600, "A.y": -1, "A.label": "short pipe"}));
+    user.check();
+}

@@ -126,7 +126,7 @@ impl Value {
 }
 
 impl Program {
-    /// `None` if the steps give no number, take a root, or need constants of more than 64 bits.
+    /// `None` if the steps give no number, round or choose, or need constants of more than 64 bits.
     fn new(steps: &[Step]) -> Option<Self> {
         let last = steps.iter().map(|step| if let Step::Term(index) = step { *index } else { 0 }).max()?;
         let mut program = Self { terms: last + 1, ..Self::default() };
@@ -181,7 +181,7 @@ impl Program {
             Step::Max => self.greater([stack.pop()?, stack.pop()?]),
             Step::Min => self.greater([stack.pop()?.negated()?, stack.pop()?.negated()?])?.negated(),
             Step::Abs => self.greater([stack.last()?.clone().negated()?, stack.pop()?]),
-            Step::Square | Step::Root => None,
+            Step::Square | Step::Root | Step::Round | Step::SkipUnless { .. } | Step::Skip(_) => None,
             Step::AppendText(_) | Step::AppendTerm(_) | Step::AppendNumber => None,
         }
     }

@@ -22,8 +22,9 @@ const NAMES: Record<string, string> = {
   bore: "Bore",
   label: "Label",
   part: "Part",
+  length: "Length",
 };
-const MARKS: Record<Attribute["state"], [Icon, string]> = {
+const MARKS: Record<Exclude<Attribute["state"], "measured">, [Icon, string]> = {
   source: ["source", "Set directly. By whom?"],
   follows: ["link", "Follows a constraint. Why?"],
   rides: ["attach-label", "Rides on a shape. Why?"],
@@ -60,6 +61,8 @@ function row(shape: () => string, attribute: Attribute, explain: (attribute: str
       if (input.ariaInvalid !== String(error)) input.ariaInvalid = String(error);
       if (element.dataset.state === state) return;
       element.dataset.state = state;
+      mark.hidden = state === "measured";
+      if (state === "measured") return;
       fill(mark, icon(MARKS[state][0]));
       mark.ariaLabel = MARKS[state][1];
     },
