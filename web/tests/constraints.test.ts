@@ -296,7 +296,10 @@ scenario(
   },
 );
 
-const measured = [{ shape: "P", kind: "pipe", x1: 450, y1: 100, x2: 750, y2: 500, bore: 20 }, box("A", 850, 200)];
+const measured = [
+  { shape: "P", kind: "pipe", x1: 450, y1: 100, x2: 750, y2: 500, bore: 20 },
+  box("A", 850, 200),
+];
 const formulas = [tie("c", "A.h := if(P.length < 300, round(sqrt(P.length), 2), 60)")];
 
 scenario(

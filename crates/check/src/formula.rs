@@ -51,7 +51,11 @@ pub fn text(expr: &Expr, shapes: &mut Shapes) -> Result<Text, String> {
     Ok(Text(vec![nearest.map(|micrometres| number::format(&micrometres))]))
 }
 
-fn chosen<'e, 'a>(orders: &[Ordering], parts: &'e [Expr<'a>], shapes: &mut Shapes) -> Result<&'e Expr<'a>, String> {
+fn chosen<'e, 'a>(
+    orders: &[Ordering],
+    parts: &'e [Expr<'a>],
+    shapes: &mut Shapes,
+) -> Result<&'e Expr<'a>, String> {
     let order = number(&parts[0], shapes)?.cmp(&number(&parts[1], shapes)?);
     Ok(&parts[if orders.contains(&order) { 2 } else { 3 }])
 }

@@ -36,9 +36,15 @@ impl Linear {
                     _ => Err(not_linear()),
                 }
             }),
-            Expr::Text(_) | Expr::Abs(_) | Expr::Min(_) | Expr::Max(_) | Expr::Hypot(_) | Expr::Sqrt(_) | Expr::Round(_) | Expr::If(..) | Expr::Join(_) => {
-                Err(not_linear())
-            }
+            Expr::Text(_)
+            | Expr::Abs(_)
+            | Expr::Min(_)
+            | Expr::Max(_)
+            | Expr::Hypot(_)
+            | Expr::Sqrt(_)
+            | Expr::Round(_)
+            | Expr::If(..)
+            | Expr::Join(_) => Err(not_linear()),
         }
     }
 

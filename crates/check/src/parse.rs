@@ -49,7 +49,9 @@ impl<'a> Expr<'a> {
         match self {
             Expr::Number(_) | Expr::Text(_) => {}
             Expr::Name(name) => names.push(name),
-            Expr::Negate(inner) | Expr::Invert(inner) | Expr::Abs(inner) | Expr::Sqrt(inner) => inner.collect_names(names),
+            Expr::Negate(inner) | Expr::Invert(inner) | Expr::Abs(inner) | Expr::Sqrt(inner) => {
+                inner.collect_names(names)
+            }
             Expr::Sum(parts)
             | Expr::Product(parts)
             | Expr::Min(parts)

@@ -2,7 +2,8 @@
 
 use loft_authoring::free_id;
 use loft_layout::{
-    ConstraintView, Field, LENGTH, Layout, Request, ShapeView, Value, attribute_name, attributes_in, format_mm,
+    ConstraintView, Field, LENGTH, Layout, Request, ShapeView, Value, attribute_name, attributes_in,
+    format_mm,
 };
 use loft_piping::LayoutPiping;
 

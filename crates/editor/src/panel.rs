@@ -109,7 +109,14 @@ impl Attribute {
     fn length_of(pipe: ShapeView) -> Option<Self> {
         let value = measure::length(pipe)?;
         let (name, error) = (attribute_name(&pipe.name(), LENGTH), value == Value::Error);
-        Some(Self { name, field: LENGTH.into(), value: shown(&value), text: false, error, state: State::Measured })
+        Some(Self {
+            name,
+            field: LENGTH.into(),
+            value: shown(&value),
+            text: false,
+            error,
+            state: State::Measured,
+        })
     }
 }
 

@@ -118,7 +118,8 @@ pub use twins::Trace;
 pub use value::{Value, parse_decimal, parse_held_mm, parse_mm};
 pub use verdict_states::VerdictStates;
 pub use view::{
-    AttributeView, CheckView, ConstraintView, LENGTH, Reach, ShapeView, as_typed, attributes_in, rename_shapes, shown_values,
+    AttributeView, CheckView, ConstraintView, LENGTH, Reach, ShapeView, as_typed, attributes_in,
+    rename_shapes, shown_values,
 };
 pub use writers::{Writer, WrittenBy};
 

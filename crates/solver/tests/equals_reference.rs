@@ -95,7 +95,17 @@ impl Run {
                 let choice = Step::SkipUnless { allowed: [true, true, false], steps: 4 };
                 let (first, second) = (Step::Term(1), Step::Term(2));
                 let (zero, step) = (Step::Constant(Fraction::whole(0)), Step::Constant(Fraction::whole(3)));
-                let steps = vec![first.clone(), zero, choice, first, step, Step::Round, Step::Skip(2), second, Step::Root];
+                let steps = vec![
+                    first.clone(),
+                    zero,
+                    choice,
+                    first,
+                    step,
+                    Step::Round,
+                    Step::Skip(2),
+                    second,
+                    Step::Root,
+                ];
                 (Relation::formula(steps, false), 3)
             }
             0 => linear(&[1], 1),

@@ -53,6 +53,15 @@ export async function choose(name: string): Promise<void> {
   await note(name, ITEMS, { [name]: setChoice(name, true) });
 }
 
+/** Makes a chosen database, which the tab that chose it may not have done yet. Returns whether it is still chosen. */
+export async function prepare(name: string): Promise<boolean> {
+  if (!isChosen(name)) return false;
+  // The worker reports one that cannot be had.
+  (await openKept(name).catch(() => null))?.close();
+  if (!isChosen(name)) await erase(() => false);
+  return isChosen(name);
+}
+
 /** One that is being written is erased by its writer. */
 async function eraseImages(): Promise<void> {
   const folder = await navigator.storage.getDirectory();

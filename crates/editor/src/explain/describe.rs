@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use loft_layout::{as_typed, ConstraintView, Field, NormalForm, adds_constant, attributes_in, format_mm};
+use loft_layout::{ConstraintView, Field, NormalForm, adds_constant, as_typed, attributes_in, format_mm};
 use serde::Serialize;
 
 use crate::figure::axis_of;

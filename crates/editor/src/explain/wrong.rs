@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use loft_layout::{as_typed, CheckView, Layout, ShapeView, format_mm};
+use loft_layout::{CheckView, Layout, ShapeView, as_typed, format_mm};
 use loft_piping::{CheckPiping, EndView, LayoutPiping, Problem, ProblemKind, Remedy, ShapePiping};
 use serde::Serialize;
 

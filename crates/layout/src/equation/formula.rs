@@ -50,7 +50,9 @@ impl Program {
     pub fn text(&mut self, expr: &Expr) -> Result<(), Refusal> {
         let step = match expr {
             Expr::Join(parts) => return parts.iter().try_for_each(|part| self.text(part)),
-            Expr::Call(Function::If(allowed), arguments) => return self.choose(*allowed, arguments, Self::text),
+            Expr::Call(Function::If(allowed), arguments) => {
+                return self.choose(*allowed, arguments, Self::text);
+            }
             Expr::Text(text) => Step::AppendText(text.clone()),
             Expr::Attribute(term) if term.1.is_text() => Step::AppendTerm(self.input(term)?),
             number => self.number(number).map(|()| Step::AppendNumber)?,

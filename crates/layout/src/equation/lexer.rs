@@ -129,7 +129,9 @@ fn token(rest: &str, at: usize) -> Result<(Kind<'_>, usize), &'static str> {
         b'<' | b'>' if rest[1..].starts_with('=') => Ok((Kind::Symbol(&rest[..2]), 2)),
         _ if rest.starts_with('≤') => Ok((Kind::Symbol("<="), '≤'.len_utf8())),
         _ if rest.starts_with('≥') => Ok((Kind::Symbol(">="), '≥'.len_utf8())),
-        b'=' | b'<' | b'>' | b'+' | b'-' | b'*' | b'/' | b'&' | b'(' | b')' | b',' => Ok((Kind::Symbol(&rest[..1]), 1)),
+        b'=' | b'<' | b'>' | b'+' | b'-' | b'*' | b'/' | b'&' | b'(' | b')' | b',' => {
+            Ok((Kind::Symbol(&rest[..1]), 1))
+        }
         _ => {
             let (shape, length) = name(rest).ok_or_else(|| no_name(rest, "this character cannot be here"))?;
             let Some(after) = rest[length..].strip_prefix('.') else {

@@ -39,7 +39,9 @@ impl Sum {
                     product.times(*divides, Self::of(factor)?)
                 })
             }
-            Expr::Call(..) => Err(Refusal::malformed("a function or a pipe's length works one way only: use :=")),
+            Expr::Call(..) => {
+                Err(Refusal::malformed("a function or a pipe's length works one way only: use :="))
+            }
             Expr::Attribute(_) | Expr::Text(_) | Expr::Join(_) => Err(Refusal::malformed(
                 "with =, text can only be one text attribute on each side: use := for anything else",
             )),

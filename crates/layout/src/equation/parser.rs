@@ -207,7 +207,8 @@ impl<'a, F: FnMut(&str, &str) -> Option<Term>> Parser<'a, F> {
             Some(Kind::Word("round")) => return self.call(Function::Round),
             Some(Kind::Word("if")) => return self.choice(),
             Some(Kind::Word(word)) => {
-                let forms = "an attribute, like V1.x or 'P-101'.y1, nor min, max, abs, sqrt, hypot, round or if";
+                let forms =
+                    "an attribute, like V1.x or 'P-101'.y1, nor min, max, abs, sqrt, hypot, round or if";
                 return Err(self.error(&format!("{word:.80} is neither {forms}")));
             }
             Some(Kind::Symbol(_)) | None => {
@@ -248,7 +249,8 @@ impl<'a, F: FnMut(&str, &str) -> Option<Term>> Parser<'a, F> {
         self.rest = &self.rest[1..];
         self.expect("(")?;
         let left = self.join()?;
-        let Some((_, allowed)) = COMPARISONS.into_iter().find(|(sign, _)| self.take(&[sign]).is_some()) else {
+        let Some((_, allowed)) = COMPARISONS.into_iter().find(|(sign, _)| self.take(&[sign]).is_some())
+        else {
             return Err(self.error(&format!("expected <, <=, =, >= or >, {EXAMPLE}")));
         };
         let (right, result) = (self.join()?, format!("a result, {EXAMPLE}"));

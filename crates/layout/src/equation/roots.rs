@@ -7,7 +7,8 @@ const NEW_FUNCTIONS: [&str; 4] = ["hypot", "sqrt", "round", "if"];
 
 fn takes_a_root(text: &str) -> bool {
     let is_new = |token: &Token| matches!(token.kind, Kind::Word(it) if NEW_FUNCTIONS.contains(&it));
-    NEW_FUNCTIONS.iter().any(|it| text.contains(it)) && template_tokens(text).is_ok_and(|all| all.iter().any(is_new))
+    NEW_FUNCTIONS.iter().any(|it| text.contains(it))
+        && template_tokens(text).is_ok_and(|all| all.iter().any(is_new))
 }
 
 impl Request {
@@ -36,6 +37,9 @@ impl Edit {
 impl Refusal {
     /// For an edit that uses one in a cluster that has not been raised to level 8.
     pub fn of_roots() -> Self {
-        Self::new(Reason::Limit, "hypot, sqrt, round and if cannot be used until `loft cluster upgrade` has finished")
+        Self::new(
+            Reason::Limit,
+            "hypot, sqrt, round and if cannot be used until `loft cluster upgrade` has finished",
+        )
     }
 }

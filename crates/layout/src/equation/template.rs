@@ -125,7 +125,10 @@ impl<'a> Statement<'a> {
             if let Kind::Attribute { shape, field, .. } = &token.kind
                 && let Some(new) = replacement(shape, field)
             {
-                text.extend([&self.source[std::mem::replace(&mut done, token.span.end)..token.span.start], &new]);
+                text.extend([
+                    &self.source[std::mem::replace(&mut done, token.span.end)..token.span.start],
+                    &new,
+                ]);
             }
         }
         (done > 0).then(|| text + &self.source[done..])

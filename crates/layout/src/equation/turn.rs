@@ -177,9 +177,15 @@ mod tests {
             ["P.x2 - P.x1 >= 600", "P.x2 - P.x1 <= -600"],
             ["abs(P.x1 - (A.x + 5)) <= 0.001", "abs(P.x1 - (A.right - 5)) <= 0.001"],
             ["A.n := (P.x2 - P.x1) * (B.cx - A.cx) + 1", "A.n := (P.x2 - P.x1) * (B.cx - A.cx) + 1"],
-            ["C.x := if(A.x < B.x + 5, A.right, B.x) + 1", "C.right := if(A.right > B.right - 5, A.x, B.right) - 1"],
+            [
+                "C.x := if(A.x < B.x + 5, A.right, B.x) + 1",
+                "C.right := if(A.right > B.right - 5, A.x, B.right) - 1",
+            ],
             ["if(A.w <= P.x2 - P.x1, 1, 2) >= A.n", "if(A.w <= -P.x2 + P.x1, 1, 2) >= A.n"],
-            ["A.n := round(P.x2 - P.x1, 5) + sqrt(P.x1 - A.cx)", "A.n := round(-P.x2 + P.x1, 5) + sqrt(-P.x1 + A.cx)"],
+            [
+                "A.n := round(P.x2 - P.x1, 5) + sqrt(P.x1 - A.cx)",
+                "A.n := round(-P.x2 + P.x1, 5) + sqrt(-P.x1 + A.cx)",
+            ],
             [r#"L.label := "a+b" & (P.x2 - P.x1)"#, r#"L.label := "a+b" & -(P.x2 - P.x1)"#],
         ] {
             assert_eq!([mirrored(one).unwrap(), mirrored(other).unwrap()], [other, one]);
@@ -188,9 +194,17 @@ mod tests {
 
     #[test]
     fn one_that_depends_on_where_its_shapes_are_has_none() {
-        for text in
-            ["A.x := 12", "B.x = 500 - A.x", "A.x = B.y", "A.x >= 0", "B.x := round(A.x, 500)", "A.w := if(A.x <= 0, 1, 2)", r#"L.label := if(A.w = 1, "a", A.x)"#, r#"L.label := "at " & A.x"#, "A.x ="]
-        {
+        for text in [
+            "A.x := 12",
+            "B.x = 500 - A.x",
+            "A.x = B.y",
+            "A.x >= 0",
+            "B.x := round(A.x, 500)",
+            "A.w := if(A.x <= 0, 1, 2)",
+            r#"L.label := if(A.w = 1, "a", A.x)"#,
+            r#"L.label := "at " & A.x"#,
+            "A.x =",
+        ] {
             assert_eq!(mirrored(text), None, "{text}");
         }
     }

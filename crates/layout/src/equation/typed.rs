@@ -17,7 +17,8 @@ fn commas_of_calls(tokens: &[Token]) -> Vec<usize> {
     for (at, token) in tokens.iter().enumerate() {
         match token.kind {
             Kind::Symbol("(") => {
-                let is_call = at > 0 && matches!(tokens[at - 1].kind, Kind::Word(it) if !["abs", "sqrt"].contains(&it));
+                let is_call =
+                    at > 0 && matches!(tokens[at - 1].kind, Kind::Word(it) if !["abs", "sqrt"].contains(&it));
                 open.push(is_call.then_some(at));
             }
             Kind::Symbol(")") => drop(open.pop()),

@@ -16,7 +16,8 @@ impl ShapeView<'_> {
     /// The formula that its `length` stands for.
     pub fn length_formula(&self) -> Option<String> {
         let name = |field| attribute_name(&self.name(), field);
-        let sides = self.measured_between()?.into_iter().map(|[from, to]| format!("{} - {}", name(to), name(from)));
+        let sides =
+            self.measured_between()?.into_iter().map(|[from, to]| format!("{} - {}", name(to), name(from)));
         Some(format!("hypot({})", Vec::from_iter(sides).join(", ")))
     }
 }

@@ -1,7 +1,7 @@
 /** The switch for keeping the layout in this browser, which all of a user's tabs follow. */
 
 import { h } from "../dom";
-import { choose, erase, isChosen } from "../keeping";
+import { choose, erase, isChosen, prepare } from "../keeping";
 import { on, send } from "../worker";
 
 const NOTES = {
@@ -29,8 +29,8 @@ export function keepSwitch(name: string, mayKeep: boolean): HTMLElement {
     note.textContent = NOTES[box.checked ? (isStored ? "yes" : "soon") : mayKeep ? "no" : "forbidden"];
   }
   function follow(): void {
-    send("keep", isChosen(name));
     show();
+    void prepare(name).then((isChosen) => send("keep", isChosen));
   }
   addEventListener("storage", ({ key }) => (key === name || key === null) && follow());
   on("kept", (isKept) => {
