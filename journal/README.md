@@ -75,6 +75,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Verdicts in one round trip](verdicts-in-one-round-trip.md)
 - [An arbiter in half a second](an-arbiter-in-half-a-second.md)
 - [Cuts without a clock](cuts-without-a-clock.md)
+- [What a hurried cut keeps](what-a-hurried-cut-keeps.md)
 - [Taking settlement up again](taking-settlement-up-again.md)
 - [Healing a long partition](healing-a-long-partition.md)
 - [Settling a long cut](settling-a-long-cut.md)

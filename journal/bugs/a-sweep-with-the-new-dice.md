@@ -17,34 +17,53 @@ The layout was right, since such an edit is replayed. But three such proofs in a
 
 **Test.** `an_edit_that_comes_a_step_after_its_writers_next_is_no_fork_but_a_second_in_its_place_is`.
 
-## A stale mending moves a frozen value: open
+## A stale mending moves a frozen value
 
 **How it showed.** In 2300200416 a frozen width differed from its pin, with a breach, at a copy that held no fork.
 
 **Cause.** A mending's ties are exempt from barring if all their terms are pinned, since its author saw that they hold for those values. But the freeze had been thawed, and a newer one pinned another value. The tie overruled that until the mending was rejected. It needs no fork.
 
-**The fix that I did not make.** A tie should be exempt only while the freeze that it mends is there. That changes what a layout with the pending mending shows, and so its digest. It needs a mark in the edit, so that programs of level 7 agree.
-The check was not widened, so this seed still fails.
+It needs no thaw either. If a formula led from the lost shape to a free one, which a colleague then froze, its terms were all pinned too.
 
-**Test.** `a_mending_of_a_freeze_that_was_thawed_moves_nothing_in_the_next`, which is expected to fail.
+| a pending tie is exempt | result |
+|---|---|
+| while the freeze that it mends is there | The first plan. It misses the case with no thaw |
+| if it holds for the pinned values | The mending's own pins are pending, so a lock or another tie can move an input from its pin |
+| **only while its author is choosing the ties** | Chosen. The author must see them in force, to find those that clash. After that such a tie computes only what is held anyway, so it loses nothing by waiting. Its verdict never needed the exemption |
+
+That changes the digest of a layout with a pending mending, so the mending says which rule it goes by, in a third tag where its freeze had an option. One that is made at level 7 keeps the old rule, as a known issue.
+
+**Tests.** `a_mending_of_a_freeze_that_was_thawed_moves_nothing_in_the_next`, and the three after it.
 
 ## A clone's folder loses sight of deposits
 
 In 3999200483, at `2c2e6ee5` and `08bef3ca`, a run opened on a clone's folder, offline, with one of the clone's edits unsaved. It wrote twice to the shape that this edit had made, and all three were saved `unseen` at another site.
 A second later its layout lacked those writes. It has been [traced and fixed](deposits-behind-a-twins-edits.md) since, with the two `Order` seeds below.
 
-## A hold that does not end: open
+## A hold that does not end
 
 In 2200200654, at `08bef3ca`, two servers of three woke while the third was dead for good, and some copies had edits from 2,668 s ahead. Those were held for the whole minute, so a `sync` did not end.
-That is the price of [holding early edits while the time is in doubt](whoever-may-have-forgotten.md): before, they were handed back. I read from the transcript that the two clocks disagreed, and did not print them.
-The check was not widened. The next thing to try is to hold only an edit that some heard clock bears out. Where one does, the case looks just like a slow clock beside a right one.
+That is the price of [holding early edits while the time is in doubt](whoever-may-have-forgotten.md): before, they were handed back.
+One of the two clocks was 2,675 s fast, and so bore those edits out. 2200310455 is the same wait: one clock was 317 s slow, and the edits were about 290 s ahead of the other.
 
-## Not traced
+| option | result |
+|---|---|
+| Hold only an edit that some heard clock bears out | It would end the second run and not the first, which looks just like a slow clock beside a right one |
+| Save such an edit in the end | Nothing waits or is handed back. But a client could then push the time for good, as far as one wrong clock shows |
+| Hold only while most of some site is unheard | It needs no timer, and a `sync` waits then anyway. But after a power cut, a third machine that is two minutes late would cost a laptop its edits' priority |
+| **That, or for ten minutes after a start** | Chosen. Nothing may wait for good for a minority |
 
-Another 8,000 seeds, from place 310,000, were run for the notices. Three failed other checks, at about `4e3ed7ed`. None has a scenario.
+So with a server dead and half of the other clocks slow, a right clock's offline edits are handed back after ten minutes. No rule can tell that run from the first seed's, and only holding or saving would spare them.
+The simulator shortens the ten minutes as it does the copies' one, thirty times.
+
+**Test.** `it_does_not_wait_for_ever_for_the_clock_of_a_minority`.
+
+## Three more
+
+Another 8,000 seeds, from place 310,000, were run for the notices. Three failed other checks, at about `4e3ed7ed`.
 
 | seed | check |
 |---|---|
 | 2000310155 | `Order`: a copy opened apart without four of its own saved edits |
 | 2300310520 | `Order`: a running copy no longer showed two of its own saved edits |
-| 2200310455 | `Liveness`: a copy was not synced a minute after the last fault |
+| 2200310455 | `Liveness`: a copy was not synced a minute after the last fault. It is [the hold](#a-hold-that-does-not-end) |

@@ -197,21 +197,17 @@ fn two_freezes_of_a_deleted_shape_are_accepted_only_if_they_agree_on_it() {
     }
 }
 
-/// A known issue. A mending's ties among pinned values are not barred, whichever freeze has pinned those.
-#[test]
-#[should_panic(expected = "the stale mending has moved it")]
-fn a_mending_of_a_freeze_that_was_thawed_moves_nothing_in_the_next() {
-    let ([ann, cy], mut layout) = ([1, 3].map(Writer::from_random), Layout::new());
-    layout
-        .author(ann, 1, &Request::Batch(vec![create("A"), create("B"), define("c", "B.w := A.x")]))
-        .unwrap();
-    judge(&mut layout);
-    freeze_all_and_lose_a(&mut layout);
-    let mending = layout.clone().author(cy, 5, &Request::Mend { freeze: "aft".into() }).unwrap().edit;
-    let widen = Request::Set { values: vec![("B.w".into(), Value::Number(5_000))] };
-    for request in [Request::Thaw { freeze: "aft".into() }, widen, freeze("fore", "B")] {
-        layout.author(ann, 6, &request).unwrap();
-        judge(&mut layout);
+/// B's width is A's place. Some of the two are frozen, and A is deleted unseen.
+fn with_a_lost_input(frozen: &[&str]) -> Layout {
+    frozen_unheard(vec![define("c", "B.w := A.x")], frozen, vec![delete("A")])
+}
+
+/// A laptop mends. Before that arrives, B is made wider and frozen.
+fn mend_late(mut layout: Layout, meanwhile: Option<Request>, is_at_level_7: bool) {
+    let author = |it: &mut Layout| it.author(Writer::from_random(3), 20, &mend());
+    let mending = layout.clone().authoring_at_level_7(is_at_level_7, author).unwrap().edit;
+    for request in meanwhile.into_iter().chain([set("B.w"), freeze("fore", "B")]) {
+        settle(&mut layout, request);
     }
     layout.apply(&mending);
     layout.solve();
@@ -219,6 +215,41 @@ fn a_mending_of_a_freeze_that_was_thawed_moves_nothing_in_the_next() {
     judge(&mut layout);
     assert_eq!(layout.get("B.w"), Some(Value::Number(5_000)));
     assert!(pending == layout.get("B.w"), "the stale mending has moved it, with {breaches} breaches");
+}
+
+#[test]
+fn a_mending_of_a_freeze_that_was_thawed_moves_nothing_in_the_next() {
+    mend_late(with_a_lost_input(&["A", "B"]), Some(Request::Thaw { freeze: "aft".into() }), false);
+}
+
+#[test]
+fn nor_does_one_whose_freeze_stands_move_what_another_has_frozen_meanwhile() {
+    mend_late(with_a_lost_input(&["A"]), None, false);
+}
+
+/// A known issue. Release 0.5.0 lets in its ties among pinned values, whichever freeze has pinned those.
+#[test]
+#[should_panic(expected = "the stale mending has moved it")]
+fn nor_does_one_that_was_made_at_level_7() {
+    mend_late(with_a_lost_input(&["A"]), None, true);
+}
+
+#[test]
+fn a_tie_among_frozen_values_waits_alike_at_every_copy_and_is_back_with_the_verdict() {
+    let mut author = with_a_lost_input(&["A", "B"]);
+    let mut colleague = author.clone();
+    let mended = author.author(Writer::from_random(3), 20, &mend()).unwrap();
+    colleague.apply(&mended.edit);
+    colleague.solve();
+    assert_eq!((mended.left_out, author.digest()), (Vec::new(), colleague.digest()));
+    for mut layout in [author, colleague] {
+        layout.self_check().unwrap();
+        judge(&mut layout);
+        assert_eq!(layout.freeze("aft").unwrap().breaches().len(), 0);
+        settle(&mut layout, Request::Thaw { freeze: "aft".into() });
+        settle(&mut layout, set("A.x"));
+        assert_eq!(layout.get("B.w"), Some(Value::Number(5_000)));
+    }
 }
 
 /// Makes an edit, and gives it its verdicts.

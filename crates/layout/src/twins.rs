@@ -364,7 +364,7 @@ impl Edit {
                 Op::Given { shape, by, .. } => [shape, by].into_iter().for_each(&mut rename),
                 Op::Freeze(freeze) => {
                     let freeze = Arc::make_mut(freeze);
-                    freeze.shapes.iter_mut().chain(&mut freeze.whole).for_each(&mut rename)
+                    freeze.shapes.iter_mut().chain(freeze.whole.as_mut()).for_each(&mut rename)
                 }
                 Op::Thaw(thaw) => Arc::make_mut(thaw).ended.iter_mut().for_each(&mut rename),
                 // What it names of other edits is nothing that it depends on.

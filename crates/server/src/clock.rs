@@ -72,13 +72,14 @@ pub(crate) struct Clock {
     /// The sum of such steps.
     stepped_us: u64,
     has_quorum: bool,
+    started_us: u64,
     /// How far its own clock is ahead of a date that is not agreed yet, or else the length of a step that is in doubt.
     pub doubt_us: u64,
 }
 
 impl Clock {
     pub fn new(cx: &Context) -> Self {
-        let mut clock = Self { least_us: i128::MIN, ..Self::default() };
+        let mut clock = Self { least_us: i128::MIN, started_us: cx.now_us(), ..Self::default() };
         clock.adjust(cx);
         clock
     }
@@ -200,14 +201,21 @@ impl Clock {
         self.mended_us.take_if(|it| !are_most_silent || *it < self.median_us + i128::from(WATCHED_STEP_US));
         self.median_us = self.mended_us.unwrap_or(self.median_us);
         if !are_enough(cx, &offsets) {
-            // Most of the few that it has heard may be the wrong ones, so its own site must bear them out.
+            // Most of the few that it has heard may be the wrong ones, so its own site must bear them out. If that turns on a
+            // neighbour whom it has not heard, most of another site will do in its place.
             // A clock that is behind the last cut is known to be wrong, and holds nothing back.
             let passed = 1..cut_date_us(cx).unwrap_or(0).saturating_sub(MAX_AHEAD_US);
-            let site_us = cx.majority_at(cx.config.site(), |server| match wall_us(cx, server) {
-                wall_us if passed.contains(&wall_us) => MAX_TIME_US,
-                wall_us => wall_us,
-            });
-            if site_us > 0 {
+            let others_us =
+                cx.members.serving_sites.iter().map(|&it| cx.majority_at(it, |it| wall_us(cx, it)));
+            let at_site_us = |unheard_us| {
+                cx.majority_at(cx.config.site(), |server| match wall_us(cx, server) {
+                    0 => unheard_us,
+                    wall_us if passed.contains(&wall_us) => MAX_TIME_US,
+                    wall_us => wall_us,
+                })
+            };
+            if at_site_us(0) > 0 {
+                let site_us = at_site_us(others_us.max().unwrap_or(0));
                 self.median_us = self.median_us.min(i128::from(site_us) - now_us);
             }
         }
@@ -254,6 +262,15 @@ impl Clock {
         let offsets = offsets_us(cx);
         let waits = if agree(&offsets) { 1 } else { DISAGREEING_WAITS };
         are_enough(cx, &offsets) || waited_us >= waits * cx.config.join_wait_us
+    }
+
+    /// Whether clocks that could move the median may yet be heard. A site's minority may be dead for good, so it gets only the
+    /// time that its machines could take to start.
+    pub fn awaits_others(&self, cx: &Context) -> bool {
+        let is_unheard = |&site: &usize| cx.majority_at(site, |server| wall_us(cx, server)) == 0;
+        sure_median_us(cx).is_none()
+            && (cx.since(self.started_us) < cx.config.clock_wait_us
+                || cx.members.serving_sites.iter().any(is_unheard))
     }
 
     pub fn date_us(&self, cx: &Context) -> u64 {

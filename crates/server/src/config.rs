@@ -44,6 +44,8 @@ pub struct Config {
     pub silence_us: u64,
     /// How long a starting server waits for all of its site before it makes do with enough of it.
     pub join_wait_us: u64,
+    /// For how long after a start early edits are held for the clocks of a site's minority, if those could move the time.
+    pub clock_wait_us: u64,
     /// How long without an arbiter before copies are told that the site is cut off.
     pub cut_off_us: u64,
     /// How long a change to the register waits for its ruling with no majority in reach.
@@ -205,6 +207,7 @@ impl Config {
             request_timeout_us: 300 * MILLISECOND,
             silence_us: SECOND,
             join_wait_us: 2 * SECOND,
+            clock_wait_us: 600 * SECOND,
             cut_off_us: 3 * SECOND,
             change_timeout_us: 5 * SECOND,
             grace_us: SECOND,

@@ -78,6 +78,8 @@ pub struct Cut {
     pub level: Level,
     /// Where the edits are that it takes in before its first step.
     pub stragglers: Stragglers,
+    /// The earliest time that an edit on its way may have. The past that this needs is kept, whatever the retention.
+    pub awaited_us: Option<u64>,
 }
 
 impl Cut {

@@ -260,20 +260,29 @@ pub(crate) mod stored_cut {
             Terms,
             Level,
             Stragglers,
+            Option<u64>,
         ),
     }
 
     pub fn serialize<S: Serializer>(cut: &Option<Cut>, serializer: S) -> Result<S::Ok, S::Error> {
         let stored = cut.clone().map_or(
             Stored::None,
-            |Cut { bound_us, step_edits, grace_us, retention, order, terms, level, stragglers }| match (
-                retention, order, terms,
-            ) {
+            |Cut {
+                 bound_us,
+                 step_edits,
+                 grace_us,
+                 retention,
+                 order,
+                 terms,
+                 level,
+                 stragglers,
+                 awaited_us,
+             }| match (retention, order, terms) {
                 (None, ..) => Stored::WithoutRetention(bound_us, step_edits, grace_us),
                 (Some(it), OldestFirst, _) => Stored::OldestFirst(bound_us, step_edits, grace_us, it),
                 (Some(it), WaitingFirst, None) => Stored::WaitingFirst(bound_us, step_edits, grace_us, it),
                 (Some(it), WaitingFirst, Some(terms)) if level > Level::WHOLE_CUTS => {
-                    Stored::AtLevel(bound_us, step_edits, grace_us, it, terms, level, stragglers)
+                    Stored::AtLevel(bound_us, step_edits, grace_us, it, terms, level, stragglers, awaited_us)
                 }
                 (Some(it), WaitingFirst, Some(terms)) if level == Level::WHOLE_CUTS => {
                     Stored::Whole(bound_us, step_edits, grace_us, it, terms)
@@ -288,10 +297,10 @@ pub(crate) mod stored_cut {
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Cut>, D::Error> {
         let stored = Stored::deserialize(deserializer)?;
-        let (level, stragglers) = match &stored {
-            Stored::AtLevel(.., level, stragglers) => (*level, stragglers.clone()),
-            Stored::Whole(..) => (Level::WHOLE_CUTS, Stragglers::default()),
-            _ => (Cut::OLDEST_LEVEL, Stragglers::default()),
+        let (level, stragglers, awaited_us) = match &stored {
+            Stored::AtLevel(.., level, stragglers, awaited_us) => (*level, stragglers.clone(), *awaited_us),
+            Stored::Whole(..) => (Level::WHOLE_CUTS, Stragglers::default(), None),
+            _ => (Cut::OLDEST_LEVEL, Stragglers::default(), None),
         };
         let (bound_us, step_edits, grace_us, retention, order, terms) = match stored {
             Stored::None => return Ok(None),
@@ -306,7 +315,17 @@ pub(crate) mod stored_cut {
                 (bound, step, grace, Some(it), WaitingFirst, Some(terms))
             }
         };
-        Ok(Some(Cut { bound_us, step_edits, grace_us, retention, order, terms, level, stragglers }))
+        Ok(Some(Cut {
+            bound_us,
+            step_edits,
+            grace_us,
+            retention,
+            order,
+            terms,
+            level,
+            stragglers,
+            awaited_us,
+        }))
     }
 
     #[test]
@@ -320,7 +339,7 @@ pub(crate) mod stored_cut {
     #[test]
     fn a_cut_keeps_its_level_and_has_a_new_form_only_from_level_8() {
         let terms = [7, 8, 9, 5, 6, 1, 2, 3, 4];
-        for (tag, ending, level) in [(4, &[][..], 6), (5, &[], 7), (6, &[8, 0], 8)] {
+        for (tag, ending, level) in [(4, &[][..], 6), (5, &[], 7), (6, &[8, 0, 1, 3], 8)] {
             let stored = [&[tag][..], &terms, ending].concat();
             let cut = deserialize(&mut postcard::Deserializer::from_bytes(&stored)).unwrap();
             assert_eq!(cut.as_ref().map(|cut| cut.level), Some(Level(level)));
@@ -348,6 +367,7 @@ mod tests {
         const MAX: u64 = u64::MAX;
         let cut = Cut {
             stragglers: Default::default(),
+            awaited_us: None,
             bound_us: MAX,
             step_edits: 1,
             grace_us: 1,

@@ -104,6 +104,7 @@ pub struct Trailing {
     level_7: Level7,
     /// Of the cut in hand.
     order: RemovalOrder,
+    awaited_us: Option<u64>,
     changes: Changes,
     reopened: Reopened,
     belated: BTreeMap<Writer, Belated>,
@@ -217,6 +218,11 @@ impl Trailing {
     /// States the order for the cut that is about to begin.
     pub fn set_removal_order(&mut self, order: RemovalOrder) {
         self.order = order;
+    }
+
+    /// States the earliest time of an edit that may yet come. The next step or cut keeps the past that this needs.
+    pub fn set_awaited(&mut self, time_us: Option<u64>) {
+        self.awaited_us = time_us;
     }
 
     /// The volumes that it can go back through, oldest first.
@@ -342,8 +348,9 @@ impl Trailing {
     }
 
     fn bind(&mut self, retention: Option<Retention>, library: &mut dyn Library) -> Result<(), AnnalsError> {
+        let needed_us = self.reopened.from_us.into_iter().chain(self.awaited_us).min();
         match retention {
-            Some(it) => self.annals.bind(it, self.reopened.from_us.unwrap_or(u64::MAX), library)?,
+            Some(it) => self.annals.bind(it, needed_us.unwrap_or(u64::MAX), library)?,
             None => self.annals = Annals::starting_at(self.progress.bound_us),
         }
         Ok(())

@@ -20,7 +20,7 @@ use crate::stored::{Shelf, owner};
 use crate::world::{Event, World, note};
 
 /// Less than a real copy waits, so that a run can end.
-const EARLY_WAIT_US: u64 = 2 * SECOND;
+pub const EARLY_WAIT_US: u64 = 2 * SECOND;
 
 /// One run of one copy.
 #[derive(Clone)]

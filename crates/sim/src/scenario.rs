@@ -159,6 +159,7 @@ fn server_config(dice: &mut Dice, sites: Vec<usize>) -> Config {
         report_interval_us: dice.pick(&[50 * MS, 100 * MS, 100 * MS]),
         request_timeout_us: dice.pick(&[100 * MS, 300 * MS]),
         silence_us: dice.pick(&[400 * MS, SECOND]),
+        clock_wait_us: usual.clock_wait_us / (loft_wire::EARLY_WAIT_US / crate::copies::EARLY_WAIT_US),
         join_wait_us: dice.pick(&[200 * MS, 600 * MS]),
         cut_off_us: dice.pick(&[500 * MS, 3 * SECOND]),
         grace_us: if hasty {

@@ -40,6 +40,8 @@ impl Level {
     pub const ROOTS: Self = Self(8);
     /// The first at which an attribute can change between a number and a text, and a name shows only the later of the two.
     pub const ONE_VALUE: Self = Self(8);
+    /// The first at which a cut keeps the past that edits on their way need, and so may pass them for a `sync`.
+    pub const HURRIED_CUTS: Self = Self(8);
     /// The first at which a cut keeps what its edits replaced, however many they are. Stored cuts can be older.
     pub const WHOLE_CUTS: Self = Self(7);
 

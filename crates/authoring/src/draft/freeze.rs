@@ -98,6 +98,13 @@ impl Draft<'_> {
             slots.iter().zip(&shapes).try_for_each(|(&slot, (_, values))| self.check_shows(slot, values))?;
             self.pin_shapes(&slots, sign, Some(id))?;
         }
+        self.layout.raw_mut().set_mending_in_hand(Some(self.context.edit));
+        let outcome = self.tie_all_again(ties);
+        self.layout.raw_mut().set_mending_in_hand(None);
+        outcome
+    }
+
+    fn tie_all_again(&mut self, mut ties: Vec<OriginalTie>) -> Result<(), Refusal> {
         // With those among frozen shapes first, the freeze bars any other that a colleague's definition would have pull on it.
         let is_frozen = |&origin: &_| self.layout.shape_of_origin(origin).is_some_and(|it| it.is_frozen());
         ties.sort_by_cached_key(|tie| !tie.shapes.iter().all(is_frozen));

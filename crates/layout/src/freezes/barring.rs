@@ -2,11 +2,14 @@
 //! constraints before it. It then waits, as one that clashes does.
 //!
 //! One that has a free attribute takes no pin's place, and leaves every other pending one a free attribute too.
-//! In an edit that mends a freeze, one whose terms are all pinned is **exempt**: its author has seen that it holds for those values.
+//!
+//! While the author of a mending chooses its ties, one whose terms are all pinned is **exempt**, so that it is seen to fit and
+//! to hold. Elsewhere the pins may be others, so it then waits for its verdict. One from before level 8 stays exempt.
 
 use loft_solver::{Attr, Con, Hold};
 use smallvec::SmallVec;
 
+use super::op::Whole;
 use crate::constraints::Queue;
 use crate::{Id, Layout, Priority, Sign, Subject};
 
@@ -22,8 +25,18 @@ impl Layout {
         beside.find(|(_, held)| held.freeze.subject() == Subject::Mending).map(|(&id, _)| id)
     }
 
+    /// States the edit whose ties are being chosen here, or that they have been.
+    pub(crate) fn set_mending_in_hand(&mut self, edit: Option<Id>) {
+        (self.freezes.mending_in_hand, self.freezes.is_stale) = (edit, true);
+        self.update_pins();
+    }
+
     pub(super) fn is_exempt(&self, definition: Id, mut terms: impl Iterator<Item = Attr>) -> bool {
-        self.mending_with(definition).is_some_and(|part| {
+        let exempts = |part: &Id| {
+            matches!(self.freezes.all[part].freeze.whole, Whole::Of(_))
+                || self.freezes.mending_in_hand == Some(part.with_part(0))
+        };
+        self.mending_with(definition).filter(exempts).is_some_and(|part| {
             let is_firm = |tier| tier <= self.freezes.last_accepted || tier == self.freezes.all[&part].tier;
             terms.all(|attr| self.solver.pin(attr).is_some_and(|pin| is_firm(Some(pin.tier))))
         })

@@ -29,7 +29,7 @@ pub struct Breach {
 pub enum Damage {
     /// Somebody who had not heard of the freeze deleted it. One that was made again without mending counts too.
     Deleted,
-    /// A constraint or an older freeze overrules the pin on the attribute of this name. That takes a fork, or a mending that will be rejected.
+    /// A constraint or an older freeze overrules the pin on the attribute of this name. That takes a fork, or a mending of level 7 that will be rejected.
     Differs(String),
 }
 

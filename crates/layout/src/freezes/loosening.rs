@@ -5,14 +5,14 @@ use loft_solver::{Attr, Tier};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::blueprint::Blueprint;
-use super::op::{Pinned, Pins};
+use super::op::{Pinned, Pins, Whole};
 use super::{Freeze, FreezeView};
 use crate::{Field, Id, Layout, Priority, Reason, Ref, Rejection, Subject};
 
 impl Freeze {
     /// Whether it is a loosening, whose pins are those that it ends.
     pub fn loosens(&self) -> bool {
-        self.whole.is_some() && self.frozen == 0
+        self.mends().is_some() && self.frozen == 0
     }
 }
 
@@ -77,7 +77,7 @@ impl Layout {
         let by_shape = || placed.chunk_by(|a, b| self.solver.owner(a.0) == self.solver.owner(b.0));
         Freeze {
             sign: self.freezes.all[&freeze].freeze.sign.clone(),
-            whole: Some(Ref(freeze)),
+            whole: Whole::Of(Ref(freeze)),
             shapes: by_shape().map(|it| Ref::new(self.shapes.id(self.solver.owner(it[0].0)), edit)).collect(),
             frozen: 0,
             pins: Pins::of(self, by_shape()),

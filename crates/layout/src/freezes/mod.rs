@@ -82,6 +82,9 @@ pub(crate) struct Freezes {
     last_accepted: Option<Tier>,
     /// By slot, the first that freezes each shape.
     of_shapes: Vec<Option<Tier>>,
+    /// The edit whose ties are [exempt](barring), while its author is choosing them.
+    #[serde(skip)]
+    mending_in_hand: Option<Id>,
     /// Whether the pins may not be what they should.
     is_stale: bool,
 }

@@ -79,6 +79,8 @@ impl RawMut<'_> {
         fn hold_on(attr: Attr) -> crate::Hold = solver.hold_on;
         /// Whether a mending's constraint over some attributes fits, holds, and leaves every pin as safe as it is. Solve first.
         fn may_tie_again(edit: Id, relation: RelationId, attrs: &[Attr], gap: i64) -> bool = may_tie_again;
+        /// States the edit whose ties are being chosen for a mending, or that they have been.
+        fn set_mending_in_hand(edit: Option<Id>) = set_mending_in_hand;
         /// Those of a mending's ties that other freezes would bar if the mended one were thawed.
         fn barred_by_other_freezes(edit: Id, ties: &[Con]) -> Vec<Con> = barred_by_other_freezes;
         /// The keep that removing a constraint at `priority` must carry, if it is active. Solve first.

@@ -43,6 +43,8 @@ pub(crate) struct Marks {
     least_bound_us: u64,
     /// The earliest deposited edit. A cut that passed it would make it overdue.
     deposited_us: Option<u64>,
+    /// The time that copies are told.
+    time_us: u64,
 }
 
 impl Marks {
@@ -60,12 +62,21 @@ impl Marks {
         marks_us.min()?.filter(|it| (self.least_bound_us..self.deposited_us.unwrap_or(u64::MAX)).contains(it))
     }
 
+    /// The earliest time that an edit on its way may have, unless all such are well after the newest here.
+    pub fn awaited_us(&self, cx: &Context) -> Option<u64> {
+        let latest_us = cx.replica.ledger().latest_us;
+        // While the time is behind, new edits count on from the newest.
+        let is_behind = self.time_us <= latest_us.saturating_add(cx.config.grace_us);
+        self.bound_us().filter(|&bound_us| bound_us < latest_us || is_behind).map(|bound_us| bound_us + 1)
+    }
+
     /// The sites that cuts wait for.
     pub fn behind(&self) -> impl Iterator<Item = usize> {
         self.sites.iter().filter(|(_, site)| site.is_behind).map(|(&index, _)| index)
     }
 
-    pub fn tick(&mut self, cx: &Context) {
+    pub fn tick(&mut self, cx: &Context, time_us: u64) {
+        self.time_us = time_us;
         let oldest_us = self.remember(cx);
         self.deposited_us = cx.replica.ledger().deposits.earliest_us();
         self.tallies.resize(cx.peers.len(), Default::default());

@@ -7,6 +7,7 @@
 //!   commit it alone, it waits until the majorities of two sites hold that.
 //! - Corrections come only from cuts that are committed and visible.
 //! - No cut is made while the trailing copy is at work on one, so overdue edits that come meanwhile share a replay.
+//! - A cut that passes edits on their way keeps the past that they need, whatever the budget. A later one drops it.
 //! - With nothing to judge, cut, release, seal or change, no ruling is made.
 //! - It hands over to a new panel only once the majorities of two sites hold its last ruling.
 
@@ -16,7 +17,7 @@ use std::sync::Arc;
 use loft_layout::{Belated, Correction, Verdicts};
 use loft_record::Terms;
 use loft_settlement::Retention;
-use loft_wire::{Position, Vector};
+use loft_wire::{Level, Position, Vector};
 
 use super::ageing::{Ageing, older_than};
 use super::chain::{Chain, Link, Tag};
@@ -159,7 +160,8 @@ impl Office {
         let in_hand = self.hearing.as_ref().and_then(|(decision, _)| decision.cut.as_ref());
         let cut_us = in_hand.map_or(self.rulings.last_cut().time_us, |cut| cut.bound_us);
         let has_crossed = vector.rulings < self.cut_number && edits.time_us <= cut_us;
-        if !has_crossed && ledger.vector.covers(vector) && !self.rulings.last_cut().covers(&edits) {
+        let may_hurry = self.level() >= Level::HURRIED_CUTS && !has_crossed;
+        if may_hurry && ledger.vector.covers(vector) && !self.rulings.last_cut().covers(&edits) {
             let [least_us, most_us] = self.asked_us.unwrap_or([edits.time_us; 2]);
             self.asked_us = Some([least_us.min(edits.time_us), most_us.max(edits.time_us)]);
         }
@@ -276,7 +278,12 @@ impl Office {
             && !is_cutting(cx, settlement)
         {
             self.last_cut_us = cx.now_us();
-            decision.cut = self.bound_us(cx, marks).map(|bound_us| self.cut(cx, bound_us, retention));
+            let awaited_us = marks.awaited_us(cx).filter(|_| self.level() >= Level::HURRIED_CUTS);
+            let has_spare_past = self.level() >= Level::HURRIED_CUTS
+                && awaited_us.is_none()
+                && settlement.past_bytes(cx) > Some(retention.total_bytes);
+            decision.cut = (self.bound_us(cx, marks, has_spare_past))
+                .map(|bound_us| Cut { awaited_us, ..self.cut(cx, bound_us, retention) });
             if let Some(cut) = decision
                 .cut
                 .as_ref()
@@ -333,7 +340,7 @@ impl Office {
     }
 
     /// The bound for a new cut, if one would achieve anything.
-    fn bound_us(&self, cx: &Context, marks: &Marks) -> Option<u64> {
+    fn bound_us(&self, cx: &Context, marks: &Marks, has_spare_past: bool) -> Option<u64> {
         let (last, all) = (self.rulings.last_cut(), cx.replica.ledger().reach());
         let bound_us = marks.bound_us().filter(|_| self.rulings.unreleased.len() < MAX_UNRELEASED)?;
         if let Some(asked_us) = self.hurried_us(cx, marks) {
@@ -342,7 +349,7 @@ impl Office {
             return Some(bound_us);
         }
         // Overdue edits alone move no mark.
-        (bound_us >= all.time_us && !last.covers(&all)).then_some(last.time_us + 1)
+        (bound_us >= all.time_us && (!last.covers(&all) || has_spare_past)).then_some(last.time_us + 1)
     }
 
     /// The time that a cut may go up to ahead of the marks, if one is asked for. Edits that are on their way then become
@@ -367,9 +374,14 @@ impl Office {
             retention: Some(retention),
             order: Default::default(),
             terms: Some(terms),
-            level: self.rulings.register.level().unwrap_or(loft_wire::Level::own().lowest_spoken()),
+            level: self.level(),
             stragglers: cx.replica.ledger().stragglers.for_a_cut(),
+            awaited_us: None,
         }
+    }
+
+    fn level(&self) -> Level {
+        self.rulings.register.level().unwrap_or(Level::own().lowest_spoken())
     }
 
     fn rebase(&self, cx: &Context, retention: Retention, decision: &mut Decision) {

@@ -391,12 +391,13 @@ impl Copies {
         }
     }
 
+    pub fn doubt_time(&mut self, cx: &mut Context) {
+        self.audience.doubt_time(&mut self.duties.desk(cx));
+    }
+
     pub fn tick(&mut self, cx: &mut Context, time_us: u64, cut_off: bool, settlement: &Settlement) {
         self.tell_relays(cx, None);
         self.follow_missing(cx);
-        if crate::clock::sure_median_us(cx).is_none() {
-            self.audience.doubt_time(&mut self.duties.desk(cx));
-        }
         let (load, is_crowded) = (self.load(), self.direct_room(cx) < 0);
         let Self { audience, duties, relays, spread, .. } = self;
         audience.expire(&duties.desk_at(cx, time_us));

@@ -250,6 +250,9 @@ impl Server {
         if self.chain.arbiter().is_some() || self.chain.consensus().is_none() {
             cx.arbiter_known_us = cx.now_us();
         }
+        if self.clock.awaits_others(cx) {
+            self.copies.doubt_time(cx);
+        }
         self.copies.tick(cx, self.clock.time_us(cx), cx.is_cut_off(), &self.settlement);
         for time_us in self.copies.wanted_cuts(cx) {
             let vector = cx.replica.ledger().compact(cx.replica.visible());
@@ -262,7 +265,7 @@ impl Server {
             }
         }
         if cx.is_member() {
-            self.marks.tick(cx);
+            self.marks.tick(cx, self.clock.time_us(cx));
             let is_due = |kind| kind != FileKind::History || !self.settlement.will_read_patched(cx);
             for (_, mending) in Vec::from_iter(self.files.iter_mut().filter(|(kind, _)| is_due(**kind))) {
                 mending.tick(cx, &self.clock);

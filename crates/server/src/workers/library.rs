@@ -144,6 +144,7 @@ impl Shelved {
         cut: &Cut,
     ) -> Result<Settlement, AnnalsError> {
         self.looked_in = trailing.volumes_needed().map(|volume| volume.name.clone()).collect();
+        trailing.set_awaited(cut.awaited_us);
         let settlement = trailing.cut(cut.bound_us, cut.retention, self)?;
         self.lookups.note(ruling, std::mem::take(&mut self.looked_in));
         Ok(settlement)
@@ -300,6 +301,7 @@ mod tests {
                 (Some(Retention { total_bytes: 400, volume_bytes: 1 }), Default::default());
             let cut = Cut {
                 stragglers: Default::default(),
+                awaited_us: None,
                 bound_us: 100 * ruling,
                 step_edits: 1,
                 grace_us: 0,

@@ -502,6 +502,10 @@ impl Cutting {
                 // The last step must have a bound of its own, and bounds only rise.
                 let bound_us =
                     self.time_us.saturating_sub(self.cut.grace_us).min(self.cut.bound_us.saturating_sub(1));
+                // An edit that the last cut has passed may be in a batch that has yet to be taken in.
+                let awaited_us = self.cut.awaited_us.unwrap_or(u64::MAX).min(bound_us + 1);
+                trailing
+                    .set_awaited((self.cut.level >= loft_wire::Level::HURRIED_CUTS).then_some(awaited_us));
                 trailing.step(bound_us, self.cut.retention, library)?;
                 self.file_steps(trailing, record, library)?;
                 self.step_edits = 0;

@@ -170,6 +170,13 @@ impl Cluster {
         find(self).unwrap()
     }
 
+    /// It begins at the level of the release before.
+    pub fn raise(&mut self) {
+        let change =
+            self.ask(0, vec![loft_server::Register::default().setting_level(loft_wire::Level::NEWEST)]);
+        self.outcome(change).unwrap();
+    }
+
     pub fn footprint(&self, server: usize, name: &str) -> usize {
         let sizes = self.nodes[server].running.as_ref().unwrap().server.footprint();
         sizes.into_iter().find(|(found, _)| *found == name).unwrap().1

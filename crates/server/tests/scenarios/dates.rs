@@ -655,36 +655,40 @@ fn a_clock_that_a_power_cut_has_reset_sets_no_site_back() {
     }
 }
 
-/// The limit: until then, this looks just like four clocks of nine that are ahead.
-fn five_back_with_one_slow_clock() -> Cluster {
+fn back_with_one_slow_clock(servers: &[usize]) -> Cluster {
     let mut cluster = Cluster::new(3, 3);
     cluster.servers().for_each(|server| cluster.crash(server));
     // A year passes, and the first server's clock stands still.
     cluster.nodes[1..].iter_mut().for_each(|node| node.clock_error_us = YEAR);
-    [0, 1, 3, 4, 5].into_iter().for_each(|server| cluster.start(server));
-    cluster.until("the site serves", |it| it.status(1).serving);
+    servers.iter().for_each(|&server| cluster.start(server));
+    cluster.until("the site serves", |it| it.status(0).serving && it.status(1).serving);
     cluster
 }
 
 #[test]
-#[should_panic(expected = "the site follows the slow clock")]
 fn one_slow_clock_of_five_sets_no_site_back() {
-    let cluster = five_back_with_one_slow_clock();
-    let error_us = cluster.status(1).time_us.abs_diff(cluster.time_us() + YEAR);
-    assert!(error_us < SECOND, "the site follows the slow clock");
+    for servers in [[0, 1, 3, 4, 5], [0, 1, 3, 4, 6], [0, 1, 2, 3, 6]] {
+        let cluster = back_with_one_slow_clock(&servers);
+        for server in servers.into_iter().filter(|&it| cluster.status(it).serving) {
+            let error_us = cluster.status(server).time_us.abs_diff(cluster.time_us() + YEAR);
+            assert!(error_us < SECOND, "of {servers:?}, {server} follows the slow clock");
+        }
+    }
 }
 
+/// The limit: until then, this looks just like one clock at each site that is ahead.
 #[test]
-fn one_slow_clock_of_five_sets_its_site_back_only_until_a_sixth_is_heard() {
-    let mut cluster = five_back_with_one_slow_clock();
-    cluster.start(6);
+fn beside_no_other_sites_majority_it_sets_its_site_back_only_until_one_is_heard() {
+    let mut cluster = back_with_one_slow_clock(&[0, 1, 3, 6]);
+    assert!(cluster.status(1).time_us < cluster.time_us() + HOUR);
+    cluster.start(4);
     cluster.run(SECOND);
     assert!(cluster.status(1).time_us.abs_diff(cluster.time_us() + YEAR) < SECOND);
 }
 
 #[test]
 fn a_site_that_may_be_behind_holds_an_early_edit_until_most_clocks_are_heard() {
-    let mut cluster = five_back_with_one_slow_clock();
+    let mut cluster = back_with_one_slow_clock(&[0, 1, 3, 6]);
     let [right, fast] = [1, 1].map(|server| cluster.open(server));
     let time_us = cluster.time_us() + YEAR;
     cluster.copies[right].author(time_us, &create("A", 0));
@@ -693,10 +697,27 @@ fn a_site_that_may_be_behind_holds_an_early_edit_until_most_clocks_are_heard() {
     for copy in [right, fast].map(|copy| &cluster.copies[copy]) {
         assert!(copy.early_us.is_some() && copy.waited_us < EARLY_WAIT_US, "it would be handed back");
     }
-    cluster.start(6);
+    [4, 5].into_iter().for_each(|server| cluster.start(server));
     cluster.until("the right clock's edit is saved", |it| it.copies[right].unsaved.is_empty());
     cluster.run(EARLY_WAIT_US + 5 * SECOND);
     assert!(cluster.copies[fast].waited_us >= EARLY_WAIT_US);
+}
+
+/// From seeds 2200200654 and 2200310455.
+#[test]
+fn it_does_not_wait_for_ever_for_the_clock_of_a_minority() {
+    let mut cluster = Cluster::new(1, 3);
+    cluster.servers().for_each(|server| cluster.crash(server));
+    cluster.nodes[0].clock_error_us = YEAR;
+    [0, 1].into_iter().for_each(|server| cluster.start(server));
+    cluster.until("the site serves", |it| it.status(1).serving);
+    let (copy, time_us) = (cluster.open(1), cluster.time_us() + YEAR);
+    cluster.copies[copy].author(time_us, &create("A", 0));
+    cluster.run(9 * 60 * SECOND);
+    assert!(cluster.copies[copy].waited_us < EARLY_WAIT_US, "the third may only be slow to start");
+    cluster.run(3 * 60 * SECOND);
+    assert!(cluster.copies[copy].waited_us >= EARLY_WAIT_US, "it is still held");
+    assert_eq!(cluster.copies[copy].unsaved.len(), 1);
 }
 
 /// From seed 207328267.

@@ -12,6 +12,7 @@ const GAP_US: u64 = 10_000;
 /// The longest pause between verdicts and the longest sync, in ms, while one copy defines and others sync in turn.
 fn waits_ms(is_arbiter_lost: bool) -> [u64; 2] {
     let mut cluster = Cluster::new(3, 3);
+    cluster.raise();
     let arbiter = cluster.arbiter().unwrap();
     let author = cluster.open((arbiter + 3) % 9);
     let syncers = Vec::from_iter((0..16).map(|nth| cluster.open((arbiter + 1 + nth % 8) % 9)));

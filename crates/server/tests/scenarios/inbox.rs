@@ -4,7 +4,7 @@ use loft_layout::{Reason, Request, Value, VerdictState};
 use loft_record::{Finding, Inbox, Side};
 use loft_server::{Config, Lane, Notice};
 use loft_settlement::lost::{Closing, Work};
-use loft_wire::{Author, Claims, ErrorKind, Role, Whose};
+use loft_wire::{Author, Claims, ErrorKind, Role, ToServer, Whose};
 
 use crate::cluster::{Cluster, SECOND};
 use crate::copy::{Copy, create, define, remove, set};
@@ -118,8 +118,64 @@ fn a_user_cannot_follow_the_inbox_of_another() {
 #[test]
 fn a_sync_asks_for_its_cut_and_does_not_wait_out_the_grace_period() {
     let mut cluster = Cluster::tuned(3, 1, |config| config.grace_us = 3_600 * SECOND);
+    cluster.raise();
     let [ann, _] = quarrel(&mut cluster, [0, 1], 1);
     assert_eq!(lost(&cluster, ann).len(), 1);
+}
+
+/// Each step closes a volume, and the budget has room for none.
+fn no_past(config: &mut Config) {
+    (config.disk_budget_bytes, config.segment_bytes, config.cut_step_edits) = (1, 4, 2);
+}
+
+/// The east answers a `sync`, is cut off, and frees B. The west then drags A, and the middle site answers.
+fn sync_past_a_removal(cluster: &mut Cluster) {
+    let (west, east) = crate::arbiter::link(cluster, 0, 2);
+    let ann = open(cluster, 0, ANN);
+    cluster.isolate(&[1]);
+    cluster.send(ann, ToServer::Sync { id: 100 });
+    cluster.run(SECOND);
+    cluster.isolate(&[2]);
+    cluster.part(&[1], &[0]);
+    cluster.save(east, remove("ab"));
+    cluster.save(west, set("A.x", 1_000));
+    cluster.cut.clear();
+    cluster.isolate(&[2]);
+    cluster.run(10 * SECOND);
+    cluster.cut.clear();
+    cluster.until("the sync has ended", |it| it.copies[ann].synced == 100);
+    cluster.assert_agreed(&[west, east]);
+    assert_eq!(["A.x", "B.x"].map(|it| cluster.copies[east].get(it)), [Some(1_000), Some(0)]);
+}
+
+#[test]
+fn a_cut_that_a_sync_has_asked_for_keeps_the_past_that_an_edit_on_its_way_needs() {
+    let mut cluster = Cluster::tuned(3, 1, no_past);
+    cluster.raise();
+    sync_past_a_removal(&mut cluster);
+    assert_eq!(cluster.status(0).overdue, 1);
+}
+
+#[test]
+fn below_the_level_for_that_it_waits_for_the_edit() {
+    let mut cluster = Cluster::tuned(3, 1, no_past);
+    sync_past_a_removal(&mut cluster);
+    assert_eq!(cluster.status(0).overdue, 0);
+}
+
+#[test]
+fn that_past_is_dropped_once_no_edit_can_be_on_its_way() {
+    let mut cluster = Cluster::tuned(3, 1, no_past);
+    cluster.raise();
+    let ann = open(&mut cluster, 0, ANN);
+    cluster.save(ann, create("A", 0));
+    cluster.sync(ann);
+    assert_eq!(cluster.status(0).reach_us, None, "it reaches back to the beginning");
+    cluster.until("it keeps no past", |it| it.status(0).reach_us.is_some());
+    cluster.run(SECOND);
+    let rulings = cluster.status(0).visible.rulings;
+    cluster.run(10 * SECOND);
+    assert_eq!(cluster.status(0).visible.rulings, rulings);
 }
 
 #[test]
