@@ -31,6 +31,7 @@ It needs no thaw either. If a formula led from the lost shape to a free one, whi
 | if it holds for the pinned values | The mending's own pins are pending, so a lock or another tie can move an input from its pin |
 | **only while its author is choosing the ties** | Chosen. The author must see them in force, to find those that clash. After that such a tie computes only what is held anyway, so it loses nothing by waiting. Its verdict never needed the exemption |
 
+While it waits and holds, it is listed as no problem, and a copy of its shapes has it.
 That changes the digest of a layout with a pending mending, so the mending says which rule it goes by, in a third tag where its freeze had an option. One that is made at level 7 keeps the old rule, as a known issue.
 
 **Tests.** `a_mending_of_a_freeze_that_was_thawed_moves_nothing_in_the_next`, and the three after it.
@@ -44,7 +45,7 @@ A second later its layout lacked those writes. It has been [traced and fixed](de
 
 In 2200200654, at `08bef3ca`, two servers of three woke while the third was dead for good, and some copies had edits from 2,668 s ahead. Those were held for the whole minute, so a `sync` did not end.
 That is the price of [holding early edits while the time is in doubt](whoever-may-have-forgotten.md): before, they were handed back.
-One of the two clocks was 2,675 s fast, and so bore those edits out. 2200310455 is the same wait: one clock was 317 s slow, and the edits were about 290 s ahead of the other.
+One of the two clocks was 2,675 s fast, and so bore those edits out. 2200310455 is the same wait: one clock was 317 s slow, and the edits were about 290 s ahead of the other. So is 1200500104, with five servers.
 
 | option | result |
 |---|---|

@@ -2,6 +2,7 @@
 
 use loft_authoring::Authoring;
 use loft_layout::{Id, Layout, Request, Ruling, Sign, Value, Writer};
+use loft_piping::LayoutPiping;
 
 fn create(shape: &str) -> Request {
     Request::Create { shape: shape.into(), kind: "box".into(), values: Vec::new() }
@@ -211,6 +212,7 @@ fn mend_late(mut layout: Layout, meanwhile: Option<Request>, is_at_level_7: bool
     }
     layout.apply(&mending);
     layout.solve();
+    assert!(!layout.constraint("c").unwrap().awaits_mending());
     let (pending, breaches) = (layout.get("B.w"), layout.freeze("fore").unwrap().breaches().len());
     judge(&mut layout);
     assert_eq!(layout.get("B.w"), Some(Value::Number(5_000)));
@@ -244,6 +246,7 @@ fn a_tie_among_frozen_values_waits_alike_at_every_copy_and_is_back_with_the_verd
     assert_eq!((mended.left_out, author.digest()), (Vec::new(), colleague.digest()));
     for mut layout in [author, colleague] {
         layout.self_check().unwrap();
+        assert_eq!(layout.problems(), []);
         judge(&mut layout);
         assert_eq!(layout.freeze("aft").unwrap().breaches().len(), 0);
         settle(&mut layout, Request::Thaw { freeze: "aft".into() });

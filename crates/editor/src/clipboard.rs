@@ -65,7 +65,10 @@ impl Editor {
         let mut constraints = BTreeMap::new();
         for constraint in shapes.iter().flat_map(|shape| shape.constraints()) {
             let inside = constraint.terms().all(|term| self.selection.contains(term.shape().slot()));
-            if inside && !is_lock(&constraint) && constraint.output().is_some() {
+            if inside
+                && !is_lock(&constraint)
+                && (constraint.output().is_some() || constraint.awaits_mending())
+            {
                 constraints.entry(constraint.id()).or_insert_with(|| definition_of(&constraint));
             }
         }

@@ -188,6 +188,8 @@ impl<'a> Raw<'a> {
         fn waiting() -> impl Iterator<Item = &'a Con> = waiting.keys;
         /// Those of them that name a shape, some perhaps twice.
         fn waiting_on(shape: u32) -> impl Iterator<Item = Con> = waiting_on;
+        /// Whether one of them is a mending's, holds, and waits only for its verdict. Solve first.
+        fn awaits_mending(con: Con) -> bool = awaits_mending;
         /// The rejection that a constraint would get, if it is waiting.
         fn clash(con: Con) -> Option<Rejection> = clash;
         /// The compiled template that a relation stands for.

@@ -95,6 +95,11 @@ impl<'a> ConstraintView<'a> {
         self.layout.solver.priority(self.con)
     }
 
+    /// Whether it is among frozen values and holds, and waits only for the verdict on its mending.
+    pub fn awaits_mending(&self) -> bool {
+        self.layout.awaits_mending(self.con)
+    }
+
     /// The id that it shows.
     pub fn name(&self) -> Cow<'a, str> {
         self.layout.constraint_name(self.con)

@@ -100,6 +100,10 @@ impl Waiting {
         self.enter(solver, con, Obstacles::Barred);
     }
 
+    pub fn is_barred(&self, con: Con) -> bool {
+        self.barred.contains(&con)
+    }
+
     pub fn barred(&self) -> impl Iterator<Item = Con> {
         self.barred.iter().copied()
     }

@@ -24,7 +24,8 @@ impl Plant<'_> {
         }
         let checks = self.raw().checks_first_in(slots.clone());
         found.extend(checks.filter_map(|check| check.problem()));
-        found.extend(self.raw().waiting().filter(|_| part == 0).map(|&con| self.waiting_problem(con)));
+        let misfits = self.raw().waiting().filter(|&&con| part == 0 && !self.raw().awaits_mending(con));
+        found.extend(misfits.map(|&con| self.waiting_problem(con)));
         found.retain(|problem| !self.layout.is_hidden(problem.id));
         found.extend(if part == 0 { self.twin_names() } else { Vec::new() });
         found.extend(self.twin_codes(slots.clone()));

@@ -25,6 +25,14 @@ impl Layout {
         beside.find(|(_, held)| held.freeze.subject() == Subject::Mending).map(|(&id, _)| id)
     }
 
+    /// Whether a mending's tie holds, and waits only for its verdict. Solve first.
+    pub(crate) fn awaits_mending(&self, con: Con) -> bool {
+        self.waiting.is_barred(con) && self.mending_with(self.solver.priority(con)).is_some() && {
+            let (relation, gap) = self.solver.equation(con);
+            self.would_hold(relation, &Vec::from_iter(self.solver.terms(con)), gap, 0)
+        }
+    }
+
     /// States the edit whose ties are being chosen here, or that they have been.
     pub(crate) fn set_mending_in_hand(&mut self, edit: Option<Id>) {
         (self.freezes.mending_in_hand, self.freezes.is_stale) = (edit, true);

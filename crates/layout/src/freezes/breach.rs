@@ -199,13 +199,17 @@ impl Layout {
             && self.would_move_nothing(relation, attrs, gap)
     }
 
+    /// Whether a constraint would give one of its terms the value that this has.
+    pub(super) fn would_hold(&self, relation: RelationId, attrs: &[Attr], gap: i64, output: usize) -> bool {
+        let (solver, relation) = (&self.solver, &self.forms.form(relation).relation);
+        solver.would_hold(relation, gap, attrs, output)
+            || solver.would_fail_alike(relation, gap, attrs, output)
+    }
+
     fn would_move_nothing(&self, relation: RelationId, attrs: &[Attr], gap: i64) -> bool {
+        let holds = |output| self.would_hold(relation, attrs, gap, output);
         let (solver, relation) = (&self.solver, &self.forms.form(relation).relation);
         let (adjustable, read) = attrs.split_at(relation.adjustable());
-        let holds = |output| {
-            solver.would_hold(relation, gap, attrs, output)
-                || solver.would_fail_alike(relation, gap, attrs, output)
-        };
         let naming = loft_solver::Naming { since: loft_solver::Rank::LOCKED.wish, newest: 1 };
         if solver.clash(attrs, adjustable.len(), naming).is_some() {
             return false;
