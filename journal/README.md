@@ -25,6 +25,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Freezes](freezes.md)
 - [Posts, which carry comments and branches](posts.md)
 - [Turning and mirroring](turning.md)
+- [Copies that read a standard, and tags](standards-and-tags.md)
 - [Functions, and a pipe's length](functions-and-lengths.md)
 
 ### The layout, and its size

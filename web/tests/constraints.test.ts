@@ -308,8 +308,29 @@ scenario(
   async ({ ann, bob }) => {
     await ann.select("P");
     await becomes(() => ann.the("attr-length").inputValue(), "500");
-    await ann.the("attr-length").fill("250 mm");
-    await ann.the("attr-length").press("Enter");
+    await ann.enter("attr-length", "250 mm");
     await bob.has({ "P.x2": 600, "P.y2": 300, "A.h": 16 });
+  },
+);
+
+const standard = [
+  box("Std", 850, 100),
+  box("U", 450, 200, { kind: "tank", label: "T-101" }),
+  tie("c", "U.h := Std.h"),
+];
+
+scenario(
+  "repeats follow their standard, and have the next tags",
+  { layout: standard },
+  async ({ ann, bob }) => {
+    await ann.select("U");
+    await ann.the("repeat-copies").fill("2");
+    await ann.the("repeat-down").fill("150");
+    await ann.the("repeat").click();
+    await ann.says("selection-title", /2 shapes/);
+    const [, last] = await ann.selection();
+    await bob.select("Std");
+    await bob.enter("attr-h", "90");
+    await ann.has({ [`${last}.y`]: 500, [`${last}.h`]: 90, [`${last}.label`]: "T-103" });
   },
 );

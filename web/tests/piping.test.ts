@@ -210,18 +210,14 @@ scenario(
 scenario(
   "a text outlives an empty part, and a paste names the formula that it lacks",
   {
-    layout: [
-      ...tanks,
-      box("L", 450, 400, { kind: "text", h: 30, label: "KW-7" }),
-      tie("f", "B.y := A.h * 2"),
-    ],
+    layout: [...tanks, box("L", 450, 400, { kind: "text", h: 30, label: "KW-7" }), tie("f", "B.y := 120")],
   },
   async ({ ann, bob }) => {
     await ann.constrain("label-matches-part", "L", "A");
     await bob.has({ "L.label": "KW-7", "A.part": "KW-7" });
     await ann.select("B");
     await ann.press("Control+d");
-    await ann.wasTold(/plain values in place of “B.y := A.h \* 2”/);
+    await ann.wasTold(/plain values in place of “B.y := 120”/);
   },
 );
 

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use loft_layout::raw::Statement;
 use loft_layout::{
-    AttributeView, ConstraintView, Field, Layout, Request, Value, attribute_name, attributes_in,
+    AttributeView, ConstraintView, Field, Layout, Request, ShapeView, Value, attribute_name, attributes_in,
     rename_shapes, shift_equation, split_attribute,
 };
 use loft_piping::{FACING, MOUNTS, ShapePiping};
@@ -15,6 +16,7 @@ use crate::figure::{Symbol, axis_of};
 use crate::geometry::{AXES, Point, Rect};
 use crate::gesture::offset_of;
 use crate::history::{definition_of, shape_request};
+use crate::standards::{found, is_about_a_copy, lasting, only_reads_outside};
 use crate::{Editor, Host, count, facing, items};
 
 /// The most constraints that a remark spells out.
@@ -26,6 +28,15 @@ pub(crate) struct Copied {
     remark: Option<String>,
 }
 
+/// A copy that is yet to be made.
+pub(crate) struct Duplicate {
+    pub requests: Vec<Request>,
+    /// The ids of its shapes.
+    pub names: Vec<String>,
+    /// How many of the clip's constraints and checks it lacks.
+    left_out: usize,
+}
+
 /// Whether it only holds a position where it is, and so would pin a copy on top of the original.
 fn is_lock(constraint: &ConstraintView) -> bool {
     let mut terms = constraint.terms();
@@ -33,7 +44,7 @@ fn is_lock(constraint: &ConstraintView) -> bool {
 }
 
 /// Whether it only attaches a label or a fitting, as the tools do.
-fn is_attachment(constraint: &ConstraintView, output: AttributeView) -> bool {
+pub(crate) fn is_attachment(constraint: &ConstraintView, output: AttributeView) -> bool {
     axis_of(output.field().name()).is_some()
         && !is_lock(constraint)
         && (offset_of(output).is_some() || Symbol::of(output.shape().kind()).is_fitting())
@@ -41,12 +52,14 @@ fn is_attachment(constraint: &ConstraintView, output: AttributeView) -> bool {
 
 impl Editor {
     /// Names the formulas and locks that a copy of the selection lacks.
-    fn left_out(&self, layout: &Layout) -> Option<String> {
+    pub(crate) fn left_out(&self, layout: &Layout) -> Option<String> {
         let is_copied = |term: AttributeView| self.selection.contains(term.shape().slot());
         let is_left = |it: &ConstraintView| {
             it.adjustable() == 1
                 && it.output().is_some_and(|output| is_copied(output) && !is_attachment(it, output))
-                && (is_lock(it) || !it.terms().all(is_copied))
+                && (is_lock(it)
+                    || !it.terms().all(is_copied)
+                        && !only_reads_outside(it, |it| self.selection.contains(it.slot())))
         };
         let shapes = self.selection.shapes(layout);
         let left = shapes.iter().flat_map(|shape| shape.constraints()).filter(is_left);
@@ -58,11 +71,12 @@ impl Editor {
             .then(|| format!("The copy has plain values in place of {}{rest}.", named.join(", ")))
     }
 
-    /// The selected shapes, and the constraints and checks that name no others. A locked position is left out. So is a
+    /// The selected shapes, and the constraints and checks that name no others or only read them. A locked position is left out. So is a
     /// constraint that is waiting, which would move the copy.
-    fn clip(&self, layout: &Layout) -> Request {
+    pub(crate) fn clip(&self, layout: &Layout) -> Request {
         let shapes = self.selection.shapes(layout);
         let mut constraints = BTreeMap::new();
+        let is_copied = |shape: ShapeView| self.selection.contains(shape.slot());
         for constraint in shapes.iter().flat_map(|shape| shape.constraints()) {
             let inside = constraint.terms().all(|term| self.selection.contains(term.shape().slot()));
             if inside
@@ -70,12 +84,17 @@ impl Editor {
                 && (constraint.output().is_some() || constraint.awaits_mending())
             {
                 constraints.entry(constraint.id()).or_insert_with(|| definition_of(&constraint));
+            } else if !inside && only_reads_outside(&constraint, is_copied) {
+                let definition = || lasting(layout, definition_of(&constraint), is_copied);
+                constraints.entry(constraint.id()).or_insert_with(definition);
             }
         }
         let mut checks = BTreeMap::new();
         for check in shapes.iter().flat_map(|shape| shape.checks()) {
             if check.shapes().all(|shape| self.selection.contains(shape.slot())) {
                 checks.entry(check.id()).or_insert_with(|| check.request());
+            } else if is_about_a_copy(&check, is_copied) {
+                checks.entry(check.id()).or_insert_with(|| lasting(layout, check.request(), is_copied));
             }
         }
         let requests = shapes.into_iter().map(|shape| {
@@ -166,6 +185,20 @@ impl Editor {
         shift: Point,
         remark: Option<String>,
     ) -> bool {
+        if items(clip).iter().filter(|it| matches!(it, Request::Create { .. })).count() > MAX_HANDLED {
+            let message = format!("at most {} can be pasted at once", count(MAX_HANDLED, "shape"));
+            return self.commit_parsed(host, "", Err(message));
+        }
+        let Duplicate { requests, names, left_out } = self.copy_of(host, clip, shift);
+        let lacking = (left_out > 0).then(|| {
+            format!("The copy lacks {} on what this layout does not have.", count(left_out, "rule"))
+        });
+        let remark = [remark, lacking].into_iter().flatten().reduce(|one, other| format!("{one} {other}"));
+        self.put_down(host, label, requests, &names, remark)
+    }
+
+    /// What makes a clip's shapes anew, so far away.
+    pub(crate) fn copy_of(&mut self, host: &mut impl Host, clip: &Request, shift: Point) -> Duplicate {
         let layout = host.layout();
         let (mut renamed, mut names, mut requests) = (FxHashMap::default(), Vec::new(), Vec::new());
         for item in items(clip) {
@@ -184,7 +217,7 @@ impl Editor {
                     names.push(name);
                 }
                 Request::Define { eq, adjust, computes, .. } => {
-                    let rename = |text: &String| rename_shapes(text, |shape| renamed.get(shape).cloned());
+                    let rename = |text: &String| in_copy(layout, text, &renamed);
                     let Some(eq) = rename(eq) else { continue };
                     let adjust = adjust.as_ref().map(|list| list.iter().filter_map(rename).collect());
                     let (constraint, computes) =
@@ -192,9 +225,7 @@ impl Editor {
                     requests.push(Request::Define { constraint, eq, adjust, computes });
                 }
                 Request::Check { rule, .. } => {
-                    let Some(rule) = rename_shapes(rule, |shape| renamed.get(shape).cloned()) else {
-                        continue;
-                    };
+                    let Some(rule) = in_copy(layout, rule, &renamed) else { continue };
                     requests.push(Request::Check { check: self.names.fresh(layout, "k"), rule });
                 }
                 _ => {}
@@ -210,21 +241,31 @@ impl Editor {
                 }
             }
         }
-        if names.len() > MAX_HANDLED {
-            let message = format!("at most {} can be pasted at once", count(MAX_HANDLED, "shape"));
-            self.trouble.problem = Some(Problem::malformed(message));
-            return false;
-        }
+        let stated = |requests: &[Request]| requests.iter().filter_map(Request::stated).count();
+        let left_out = stated(items(clip)) - stated(&requests);
+        let copied = FxHashSet::from_iter(names.iter().map(String::as_str));
         let changes = readout_changes(host, &requests);
         for request in requests.iter_mut().filter(|it| readout_of(it).is_none()) {
             let places = places_a_shape(request);
             if let Request::Define { eq: text, .. } | Request::Check { rule: text, .. } = request {
-                *text = shifted(text, shift, &changes, places);
+                *text = shifted(text, shift, &changes, places, &copied);
             }
         }
+        Duplicate { requests, names, left_out }
+    }
+
+    /// Makes copies as one step of the history, and selects them.
+    pub(crate) fn put_down(
+        &mut self,
+        host: &mut impl Host,
+        label: &str,
+        requests: Vec<Request>,
+        names: &[String],
+        remark: Option<String>,
+    ) -> bool {
         let pasted = self.commit(host, label, &Request::Batch(requests));
         if pasted {
-            self.select_named(host.layout(), &names);
+            self.select_named(host.layout(), names);
             self.history.reopen(label);
             let pasted = Vec::from_iter(self.selection.shapes(host.layout()).iter().map(|it| it.id()));
             self.renew_seats(host, &pasted);
@@ -234,6 +275,16 @@ impl Editor {
         }
         pasted
     }
+}
+
+/// A clip's text with the ids of the copies, and of what it reads here. `None` if some of that is missing.
+fn in_copy(layout: &Layout, text: &str, renamed: &FxHashMap<&str, String>) -> Option<String> {
+    let is_here = |(shape, field): &(String, String)| {
+        renamed.contains_key(&**shape) || layout.shape(shape).is_some_and(|it| it.value(field).is_some())
+    };
+    let is_whole = !text.contains('~') || attributes_in(text).ok()?.iter().all(is_here);
+    is_whole
+        .then(|| rename_shapes(text, |shape| renamed.get(shape).cloned().or_else(|| found(layout, shape))))?
 }
 
 /// The further number that a formula works out. Such a *readout* stays as it is, and so gives the copy's own figure.
@@ -277,15 +328,25 @@ fn places_a_shape(request: &Request) -> bool {
     follower.chain(adjust.iter().flatten().flat_map(named)).any(|(_, field)| axis_of(&field).is_some())
 }
 
-/// An equation or a rule for a copy that is so far away. One that only reads a single position, such as the limit of a
-/// bulkhead, says the same for the copy.
-fn shifted(text: &str, shift: Point, changes: &FxHashMap<String, i64>, places: bool) -> String {
-    let change = |shape: &str, field: &str| changes.get(&attribute_name(shape, field)).copied().unwrap_or(0);
+/// An equation or a rule for a copy that is so far away. A limit, such as a bulkhead's, is the same for the copy: that is
+/// what places nothing, and reads a single position or compares with a shape that stays behind.
+fn shifted(
+    text: &str,
+    shift: Point,
+    changes: &FxHashMap<String, i64>,
+    places: bool,
+    copied: &FxHashSet<&str>,
+) -> String {
+    let change = |shape: &str, field: &str| match axis_of(field) {
+        Some(axis) if !copied.contains(shape) => -shift[axis],
+        _ => changes.get(&attribute_name(shape, field)).copied().unwrap_or(0),
+    };
     let named = attributes_in(text).unwrap_or_default();
     let moved = named.iter().filter(|(shape, field)| axis_of(field).is_some() || change(shape, field) != 0);
-    shift_equation(text, shift.0, change)
-        .filter(|_| places || moved.count() != 1)
-        .unwrap_or_else(|| text.into())
+    let is_limit = moved.count() == 1 || named.iter().any(|(shape, _)| !copied.contains(&**shape));
+    let is_bound = || Statement::new(text).is_ok_and(|it| it.is_inequality());
+    let stays = is_limit && (!places || is_bound());
+    shift_equation(text, shift.0, change).filter(|_| !stays).unwrap_or_else(|| text.into())
 }
 
 /// The bounds of the shapes in a clip.

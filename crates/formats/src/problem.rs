@@ -12,7 +12,7 @@ pub fn problem_json(problem: &Problem) -> ObjectWriter {
         ProblemKind::Waiting | ProblemKind::Slope => "constraint",
         ProblemKind::Error | ProblemKind::Negative | ProblemKind::Flat | ProblemKind::Branch => "attr",
         ProblemKind::Loose | ProblemKind::Unset | ProblemKind::Twin => "attr",
-        ProblemKind::Overlap | ProblemKind::Through => "shape",
+        ProblemKind::Overlap | ProblemKind::Through | ProblemKind::Tag => "shape",
         ProblemKind::Fitting | ProblemKind::Order | ProblemKind::Double | ProblemKind::Breach => "shape",
     };
     let object = ObjectWriter::default().field(subject, &problem.subject);

@@ -15,9 +15,12 @@ mod order;
 mod overlaps;
 mod problem;
 mod runs;
+mod tags;
 mod twins;
 mod upgrade;
 mod values;
+
+use std::borrow::Cow;
 
 use loft_layout::raw::Raw;
 use loft_layout::{Layout, ShapeView, split_attribute};
@@ -32,6 +35,7 @@ use self::nearby::Atlas;
 pub use self::nearby::{Nearby, Sort};
 pub use self::order::{Guest, out_of_order};
 pub use self::problem::{CheckPiping, Problem, ProblemKind, Remedy};
+pub use self::tags::TAGS;
 pub use self::upgrade::UPGRADE_REASON;
 
 /// The texts that say why a pipe's start, a pipe's end or a fitting is meant to be joined to nothing.
@@ -81,6 +85,9 @@ pub trait LayoutPiping {
     /// [`Problem::order`] gives the list.
     fn problems_in(&self, index: &dyn Nearby, part: usize) -> Vec<Problem>;
 
+    /// Every [tag](ShapePiping::tag), in no set order.
+    fn tags(&self) -> impl Iterator<Item = Cow<'_, str>>;
+
     /// The end that a declaration's full name belongs to.
     fn end_declared_by(&self, attribute: &str) -> Option<EndView<'_>>;
 }
@@ -106,6 +113,10 @@ impl LayoutPiping for Layout {
         Plant::of(self).problems_in(index, part)
     }
 
+    fn tags(&self) -> impl Iterator<Item = Cow<'_, str>> {
+        Plant::of(self).tagged().into_keys()
+    }
+
     fn end_declared_by(&self, attribute: &str) -> Option<EndView<'_>> {
         let (shape, field) = split_attribute(attribute).ok()?;
         self.shape(&shape)?.ends().find(|end| end.declaration() == field)
@@ -117,6 +128,9 @@ pub trait ShapePiping<'a> {
     /// The problems that it is the first shape of, but for checks and constraints: its error values, negative sizes
     /// and loose ends, whether it is off its pipe, and what it lies over.
     fn problems(self, index: &dyn Nearby) -> Vec<Problem>;
+
+    /// The tag of a pump, a tank, an exchanger or a valve: its `tag`, or else a label such as `P-101A` that is not its part number.
+    fn tag(self) -> Option<Cow<'a, str>>;
 
     /// Whether the pipes that a fitting is joined to say that it is in an upright line, if they say either.
     fn is_flow_upright(&self) -> Option<bool>;
@@ -148,6 +162,10 @@ pub trait ShapePiping<'a> {
 }
 
 impl<'a> ShapePiping<'a> for ShapeView<'a> {
+    fn tag(self) -> Option<Cow<'a, str>> {
+        tags::tag_of(self)
+    }
+
     fn is_flow_upright(&self) -> Option<bool> {
         let plant = Plant::of(self.layout());
         plant.flow_by_pipes(self.slot(), &plant.pipes_of(self.slot())).map(|axis| axis == 1)

@@ -27,7 +27,9 @@ impl Plant<'_> {
         let misfits = self.raw().waiting().filter(|&&con| part == 0 && !self.raw().awaits_mending(con));
         found.extend(misfits.map(|&con| self.waiting_problem(con)));
         found.retain(|problem| !self.layout.is_hidden(problem.id));
-        found.extend(if part == 0 { self.twin_names() } else { Vec::new() });
+        if part == 0 {
+            found.extend(self.twin_names().into_iter().chain(self.shared_tags()));
+        }
         found.extend(self.twin_codes(slots.clone()));
         slots
             .filter(|&slot| self.layout.shape_at(slot).is_some())

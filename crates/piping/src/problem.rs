@@ -38,6 +38,8 @@ pub enum ProblemKind {
     Through,
     /// Two people have each brought one deleted shape back, or made equal ones under one id, and this is the later of the two.
     Double,
+    /// A piece of equipment has the tag of an older one.
+    Tag,
 }
 
 impl ProblemKind {
@@ -65,6 +67,7 @@ impl ProblemKind {
             Self::Order => "order",
             Self::Through => "through",
             Self::Double => "double",
+            Self::Tag => "tag",
         }
     }
 }

@@ -196,6 +196,7 @@ export type Calls = {
   paste: [{ text: string, at: Point, }, boolean];
   turn: [{ turn: Turn, }, boolean];
   duplicate: [Record<symbol, never>, boolean];
+  repeat: [{ copies: string, across: string, down: string, }, boolean];
   import: [{ text: string, }, boolean];
   constrain: [{ recipe: Recipe, gap: string, }, boolean];
   define: [{ eq: string, }, boolean];

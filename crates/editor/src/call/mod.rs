@@ -201,6 +201,7 @@ calls! { |editor, host, layout|
     Paste(text: String, at: Point) -> bool = editor.paste(host, &text, at);
     Turn(turn: Turn) -> bool = editor.turn(host, turn);
     Duplicate() -> bool = editor.duplicate(host);
+    Repeat(copies: String, across: String, down: String) -> bool = editor.repeat(host, &copies, [&across, &down]);
     Import(text: String) -> bool = editor.import(host, &text);
     Constrain(recipe: Recipe, #[serde(default)] gap: String) -> bool = editor.constrain(host, recipe, &gap);
     Define(eq: String) -> bool = editor.define(host, &eq);

@@ -323,12 +323,20 @@ fn a_copy_keeps_a_formula_or_names_it() {
         assert_eq!(desk.of(&b, ["y"]), [164.0]);
 
         desk.select(&["B"]);
-        let (text, remark) =
-            (desk.run("copy"), json!(format!("The copy has plain values in place of “{eq}”.")));
-        assert_eq!(desk.run("takeRemark"), remark);
+        let text = desk.run("copy");
         desk.call("paste", json!({"text": text, "at": [900, 900]}));
-        assert_eq!(desk.run("takeRemark"), remark);
+        let [b] = <[String; 1]>::try_from(desk.selected()).unwrap();
+        assert_eq!((desk.of(&b, ["y"]), desk.run("takeRemark")), ([870.0], Json::Null), "{eq}");
+        assert!(desk.set("A", "h", "70"));
+        assert_eq!(desk.of(&b, ["y"]), [890.0]);
     }
+
+    let mut desk = Desk::boxes(&[(0, 0)], &["A.y := 40"]);
+    desk.select(&["A"]);
+    let (text, remark) = (desk.run("copy"), json!("The copy has plain values in place of “A.y := 40”."));
+    assert_eq!(desk.run("takeRemark"), remark);
+    desk.call("paste", json!({"text": text, "at": [900, 900]}));
+    assert_eq!(desk.run("takeRemark"), remark);
 }
 
 #[test]

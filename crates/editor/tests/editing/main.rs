@@ -28,6 +28,7 @@ mod scene;
 mod seats;
 mod slopes;
 mod sparing;
+mod standards;
 mod together;
 mod truth;
 mod turning;

@@ -19,6 +19,7 @@ import { freezeSection, showFreezes } from "./freezes";
 import { historySection } from "./history";
 import { reachSection } from "./reach";
 import { recipesSection } from "./recipes";
+import { repeatSection } from "./repeat";
 import { setAllSection } from "./set-all";
 import { swatches } from "./swatches";
 import { TOOLS } from "./toolbar";
@@ -69,6 +70,7 @@ export function inspector(): HTMLElement {
     canEdit() && recipesSection(),
     constraintsSection(),
     checksSection(),
+    canEdit() && repeatSection(),
     releaseName() === null && commentsSection(),
     releaseName() === null && h("section", {}, h("button", whoMoved, "Who moved this?")),
     releaseName() === null && historySection(),
