@@ -18,8 +18,36 @@ a second. A sign-in through the provider at another address ends in the same way
 
 **Unrelated hosts,** such as two IP addresses, share no cookie. For those the tab is sent through their pages after all. We had turned that down because a signed-out page would redirect wherever its address
 says. It need not redirect: it steps back in the tab's history, and the list of hosts stays with the page that signed out. The address names the cluster, which only its users know, so a stranger's link signs nobody out.
-Hosts are asked first, so one that is down costs 2 s and no error page. It is missed. A second reader holds that trading a pasted token for one that the cluster can end would reach it, so that is a known issue.
+Hosts are asked first, so one that is down costs 2 s and no error page.
 
 **Cost.** Loft now sets a cookie. It holds a time and no secret.
 
 **Test.** "signing out reaches this browser at other nodes, and no other browser", in `web/tests/access.test.ts`.
+
+## A host that the tab cannot reach
+
+A second reader held that trading the token would reach a host that is down. The first table's objection stands: that host's token is not known to the page that signs out, so the cluster must end some of other browsers' too. But it can end few.
+
+| option | verdict |
+|---|---|
+| End every browser's token of that user | Each sign-out reaches the user's other computers, and everybody who shares a viewer's link |
+| A row in the register for each browser's token | Pasting would need the arbiter, and a viewer could fill the register |
+| The page asks at each load whether it has missed a sign-out | A page whose own host is down opens its stored copy, and dials other nodes |
+| **A signed token that names its host and how often its user had signed out** | Chosen. Any node makes it alone. It keeps the pasted token's id, so revoking that ends it |
+
+A sign-out lists the hosts that it reaches by cookie or visit. The account keeps its count, and for each of those hosts the last sign-out that missed it. Every other host counts as missed, which covers a proxy's name that no node knows.
+The gate judges this, so open connections end too. A token that was stored before the raise is traded at its page's next load, as older than any sign-out.
+
+Two hosts such as `a.com` and `b.com` had counted as one domain, and were not visited. A shared parent now needs a dot.
+
+**Cost.** A sign-out writes to the register. While a host is silent, the cluster hears 2 s later. The user's other browsers at a missed host must sign in again, and lose their stored copies, though not their unsaved edits.
+
+**Tests.** "signing out ends a token that is stored at a host which it cannot reach", and those in `access/src/sign_outs.rs`.
+
+## What is left
+
+The missed host's page has only its own storage and the cluster's word. Neither says which browser signed out, so whatever ends there ends in every browser.
+
+- **A user who is signed in only at that host.** The page that signs out has no token of theirs. To end everybody's would let any viewer sign the whole yard out. Giving a browser one name at all hosts needs the same visits at each sign-in, which miss the same hosts.
+- **No arbiter.** The page has forgotten its tokens, and cannot tell the cluster later. To keep one for that would keep a way in.
+- **The cluster's secret** has no account and no token. This one could be fixed, by a kind of token that stands for the secret in the editor and makes nobody a node.

@@ -348,6 +348,35 @@ scenario("signing out reaches a node at an unrelated host", { layout }, async (s
   await Promise.all([ann.page.close(), elsewhere.page.close()]);
 });
 
+scenario(
+  "signing out ends a token that is stored at a host which it cannot reach",
+  { layout },
+  async (scene) => {
+    const { ann, bob, cluster, openTab } = scene;
+    const token = await addUser(cluster, "Ann", "editor");
+    const here = pageAt(cluster, 0);
+    const missed = pageAt(cluster, 1).replace("127.0.0.1", "localhost");
+    await openAs(bob, here, token);
+    await openAs(ann, here, token);
+    const other = await openTab(0, `${missed}#secret=${token}&${VIEW}`);
+    const stored = await other.page.evaluate(() => JSON.stringify(localStorage));
+    assert.ok(!stored.includes(token), "the pasted token is stored");
+    await other.page.goto("about:blank");
+    await ann.choose("sign-out");
+    await ann.says("cover", /Sign in to main/);
+    await other.page.goto(missed);
+    await other.says("cover", /Sign in to main/);
+
+    await openAs(other, missed, token);
+    for (const tab of [other, bob]) {
+      await tab.page.reload();
+      await tab.opened();
+      await tab.says("me", /Ann/);
+    }
+    await ann.page.close();
+  },
+);
+
 scenario("a sign-in link works wherever it is put", { layout }, async ({ ann, cluster }) => {
   const page = pageAt(cluster, 0);
   const linkOf = async (name: string) => `${page}#secret=${await addUser(cluster, name, "editor")}`;

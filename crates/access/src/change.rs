@@ -188,7 +188,7 @@ impl Users {
         let role = role.unwrap_or(own);
         ensure!(role <= own, "{name} has only the {own} role");
         let generation = self.accounts[&author].generation;
-        Ok(Claims { author, role, generation, expires_s: now_s + lifetime_s, id })
+        Ok(Claims { author, role, generation, expires_s: now_s + lifetime_s, id, stored: None })
     }
 
     fn add_on(&mut self, scope: &Scope, name: &str, role: Role) -> Result<()> {
@@ -224,6 +224,7 @@ impl Users {
                         invited: None,
                         subject: None,
                         ended: None,
+                        sign_outs: Default::default(),
                     },
                 );
             }

@@ -313,6 +313,7 @@ impl Gate {
         let role = account.role.ok_or(Denied::SignIn(USER_REMOVED))?;
         if account.generation > claims.generation
             || directory.tokens.get(&claims.id).is_some_and(|it| it.revoked)
+            || claims.stored.is_some_and(|it| account.sign_outs.have_missed(it))
         {
             return Err(Denied::SignIn(REVOKED));
         }

@@ -12,6 +12,7 @@ mod link;
 mod provider;
 mod quota;
 mod scope;
+mod sign_outs;
 mod user;
 mod users;
 

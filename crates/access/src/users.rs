@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::link::{Invited, Subject};
 use crate::scope::Roles;
+use crate::sign_outs::SignOuts;
 use crate::{Provider, Scope};
 
 const USERS: &str = "access/users/";
@@ -34,6 +35,8 @@ pub(crate) struct Account {
     /// The sign-ins that the provider has ended.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ended: Option<Ended>,
+    #[serde(default, skip_serializing_if = "SignOuts::is_empty")]
+    pub sign_outs: SignOuts,
 }
 
 /// The sign-ins of an earlier generation than this that would expire by this time.

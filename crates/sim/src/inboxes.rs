@@ -19,7 +19,10 @@ pub fn secret_for(seed: u64, earlier: Option<Author>) -> String {
     match earlier.unwrap_or(Author((seed / 7 % (USERS + 2)).saturating_sub(1) as u16)) {
         Author::SECRET => "secret".into(),
         author => {
-            format!("{}.signed", Claims { author, role: Role::Editor, generation: 0, expires_s: 0, id: 0 })
+            format!(
+                "{}.signed",
+                Claims { author, role: Role::Editor, generation: 0, expires_s: 0, id: 0, stored: None }
+            )
         }
     }
 }

@@ -101,28 +101,47 @@ pub struct Claims {
     pub expires_s: u64,
     /// Drawn at random. It is no secret.
     pub id: u64,
+    /// If a browser was given it to store, in place of the token with the same other claims.
+    pub stored: Option<StoredAt>,
+}
+
+/// Where and when a browser has stored a token. It needs level 8.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StoredAt {
+    /// A hash of the host in the page's address.
+    pub host: u64,
+    /// How often its user had signed out by then.
+    pub sign_outs: u32,
 }
 
 impl Claims {
     /// A token's claims, and the signature that follows them.
     pub fn read(token: &str) -> Option<(Self, &str)> {
         let mut parts = token.strip_prefix(TOKEN_PREFIX)?.strip_prefix('.')?.splitn(6, '.');
-        let claims = Self {
+        let mut claims = Self {
             author: Author(parts.next()?.parse().ok().filter(|number| (1..=Author::MAX.0).contains(number))?),
             role: parts.next()?.parse().ok()?,
             generation: parts.next()?.parse().ok()?,
             expires_s: parts.next()?.parse().ok()?,
             id: u64::from_str_radix(parts.next()?, 16).ok()?,
+            stored: None,
         };
-        Some((claims, parts.next()?))
+        let mut rest = parts.next()?.rsplitn(3, '.');
+        let signature = rest.next()?;
+        if let Some(sign_outs) = rest.next() {
+            let host = u64::from_str_radix(rest.next()?, 16).ok()?;
+            claims.stored = Some(StoredAt { host, sign_outs: sign_outs.parse().ok()? });
+        }
+        Some((claims, signature))
     }
 }
 
 /// The text that is signed.
 impl fmt::Display for Claims {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { author: Author(author), role, generation, expires_s, id } = self;
-        write!(formatter, "{TOKEN_PREFIX}.{author}.{role}.{generation}.{expires_s}.{id:016x}")
+        let Self { author: Author(author), role, generation, expires_s, id, stored } = self;
+        write!(formatter, "{TOKEN_PREFIX}.{author}.{role}.{generation}.{expires_s}.{id:016x}")?;
+        stored.map_or(Ok(()), |StoredAt { host, sign_outs }| write!(formatter, ".{host:016x}.{sign_outs}"))
     }
 }
 
@@ -147,8 +166,17 @@ mod tests {
 
     #[test]
     fn claims_read_back() {
-        let claims = Claims { author: Author(3), role: Role::Editor, generation: 2, expires_s: 9, id: 255 };
-        assert_eq!(Claims::read(&format!("{claims}.abc")), Some((claims, "abc")));
+        for stored in [None, Some(StoredAt { host: 171, sign_outs: 4 })] {
+            let claims = Claims {
+                author: Author(3),
+                role: Role::Editor,
+                generation: 2,
+                expires_s: 9,
+                id: 255,
+                stored,
+            };
+            assert_eq!(Claims::read(&format!("{claims}.abc")), Some((claims, "abc")));
+        }
         assert_eq!(Author::of_secret("0123456789abcdef"), Author::SECRET);
     }
 }

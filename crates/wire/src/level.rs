@@ -42,6 +42,8 @@ impl Level {
     pub const ONE_VALUE: Self = Self(8);
     /// The first at which a cut keeps the past that edits on their way need, and so may pass them for a `sync`.
     pub const HURRIED_CUTS: Self = Self(8);
+    /// The first at which a browser stores a token of its own, which a sign-out can end.
+    pub const BROWSER_TOKENS: Self = Self(8);
     /// The first at which a cut keeps what its edits replaced, however many they are. Stored cuts can be older.
     pub const WHOLE_CUTS: Self = Self(7);
 

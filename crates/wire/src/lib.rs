@@ -30,7 +30,7 @@ mod seals;
 mod vector;
 mod writers;
 
-pub use author::{Author, Claims, Role};
+pub use author::{Author, Claims, Role, StoredAt};
 pub use bundle::{BUNDLES_QUERY, bundle, unbundle};
 pub use difference::{put_runs, take_runs};
 pub use entries::take_entry;

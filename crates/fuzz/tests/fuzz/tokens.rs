@@ -2,7 +2,7 @@
 
 use loft_access::{Author, Gate, Role, Users};
 use loft_fuzz::{Input, Target};
-use loft_wire::Claims;
+use loft_wire::{Claims, StoredAt};
 
 #[test]
 fn only_a_token_that_was_issued_is_admitted() {
@@ -11,9 +11,16 @@ fn only_a_token_that_was_issued_is_admitted() {
     let account = br#"{"name": "ann", "role": "administrator", "generation": 1}"#;
     let accounts = ["1", "2"].map(|number| format!("{}{number}", Users::USERS));
     gate.learn(1, Users::read(accounts.iter().map(|key| (key.as_str(), &account[..]))).unwrap());
-    let claims =
-        Claims { author: Author(1), role: Role::Viewer, generation: 1, expires_s: 1 << 40, id: 0xbeef };
-    let issued = [gate.issue(&claims).token, "0123456789abcdef".into()];
+    let claims = Claims {
+        author: Author(1),
+        role: Role::Viewer,
+        generation: 1,
+        expires_s: 1 << 40,
+        id: 0xbeef,
+        stored: None,
+    };
+    let in_a_browser = Claims { stored: Some(StoredAt { host: 0xface, sign_outs: 1 }), ..claims };
+    let issued = [gate.issue(&claims).token, gate.issue(&in_a_browser).token, "0123456789abcdef".into()];
     let run = |input: &Input| {
         let token = String::from_utf8_lossy(&input.concat()).into_owned();
         let author = Author::of_secret(&token);

@@ -14,12 +14,13 @@ mod spreading;
 use std::sync::Arc;
 
 use axum::extract::State;
+use axum::http::HeaderMap;
 use axum::middleware::from_fn;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
-use loft_access::{AnyLayout, Scope, User, Users};
+use loft_access::{AnyLayout, Denied, Scope, User, Users};
 use loft_server::{Register, Server};
-use loft_wire::Claims;
+use loft_wire::{Claims, Level};
 use serde_json::{Value, json};
 
 pub use self::body::read_first;
@@ -32,6 +33,9 @@ use crate::process::Node;
 
 /// On a request that a machine has passed on, if its caller reaches machines at their own addresses.
 pub const DETOUR: &str = "loft-detour";
+/// On a page's first request: the host in its address, and whether it had the token from its storage.
+const PAGE_HOST: &str = "loft-page-host";
+const WAS_STORED: &str = "loft-was-stored";
 
 pub fn routes() -> Router<Arc<Node>> {
     Router::new()
@@ -89,7 +93,13 @@ pub fn heed(node: &Node, server: &Server) {
 }
 
 /// What the editor needs to start: where it can connect, and as whom.
-pub async fn nodes(State(node): State<Arc<Node>>, user: User, headers: axum::http::HeaderMap) -> Json<Value> {
+pub async fn nodes(
+    State(node): State<Arc<Node>>,
+    user: User,
+    headers: HeaderMap,
+) -> Result<Json<Value>, Denied> {
+    let to_store = token_to_store(&node, &user, &headers)?;
+    let user = User { claims: to_store.or(user.claims), ..user };
     let describe = |node: &loft_cluster::Node| json!({"name": node.name, "site": node.site, "role": node.role, "address": node.address});
     let nodes: Vec<_> = node.listing().file.without_missing().nodes.iter().map(describe).collect();
     // The same token, but with the role that it has now. A copy reads its role from its token.
@@ -103,5 +113,18 @@ pub async fn nodes(State(node): State<Arc<Node>>, user: User, headers: axum::htt
     if headers.contains_key(DETOUR) {
         welcome["is_detour"] = json!(true);
     }
-    Json(welcome)
+    if let Some(claims) = to_store {
+        welcome["token_to_store"] = json!(node.gate.issue(&claims).token);
+    }
+    Ok(Json(welcome))
+}
+
+/// The claims of the token that a page is to store in place of the one that it has shown.
+fn token_to_store(node: &Node, user: &User, headers: &HeaderMap) -> Result<Option<Claims>, Denied> {
+    let host = headers.get(PAGE_HOST).and_then(|it| it.to_str().ok());
+    let host = host.filter(|_| crate::level::known(node) >= Level::BROWSER_TOKENS);
+    let to_store =
+        |(claims, host)| node.gate.directory().to_store(&claims, host, !headers.contains_key(WAS_STORED));
+    let Some(claims) = user.claims.zip(host).and_then(to_store) else { return Ok(None) };
+    node.gate.confirm(&User { claims: Some(claims), ..user.clone() }).map(|it| it.claims)
 }

@@ -11,6 +11,8 @@ use axum::http::StatusCode;
 use axum::{Extension, Json};
 use loft_access::{Begin, Begun, Denied, Finish, Grant, NewToken, Provider, User, Users};
 use loft_link::{Caller, Place, Places};
+use loft_wire::Level;
+use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
@@ -88,12 +90,25 @@ pub async fn finish(
     Ok(Json(node.gate.issue(&claims)))
 }
 
-pub async fn sign_out(State(node): State<Arc<Node>>, user: User) -> Result<(), Failure> {
-    let Some(claims) = user.claims.filter(|claims| !node.gate.directory().lists(claims)) else {
+/// The hosts at which a browser forgets its tokens.
+#[derive(Deserialize)]
+pub struct SignOut {
+    reached: Vec<String>,
+}
+
+pub async fn sign_out(
+    State(node): State<Arc<Node>>,
+    user: User,
+    body: Option<Json<SignOut>>,
+) -> Result<(), Failure> {
+    let body = body.filter(|_| crate::level::known(&node) >= Level::BROWSER_TOKENS);
+    let Some(claims) = user.claims.filter(|claims| body.is_some() || !node.gate.directory().lists(claims))
+    else {
         return Ok(());
     };
     update(&node, |directory| {
         directory.sign_out(&claims, node.gate.now_s());
+        body.iter().for_each(|it| directory.end_stored_tokens(claims.author, &it.reached));
         Ok(())
     })
     .await?;

@@ -21,7 +21,8 @@ fn small(config: &mut Config) {
 fn open_following(cluster: &mut Cluster, server: usize, user: Author, whose: Whose) -> usize {
     let copy = cluster.copies.len();
     cluster.copies.push(Copy::new(user.writer(copy as u64 + 1)));
-    let claims = Claims { author: user, role: Role::Editor, generation: 0, expires_s: 0, id: 0 };
+    let claims =
+        Claims { author: user, role: Role::Editor, generation: 0, expires_s: 0, id: 0, stored: None };
     cluster.copies[copy].secret = format!("{claims}.signature");
     cluster.copies[copy].inbox = Some(Inbox::new(whose));
     cluster.connect(copy, server);

@@ -11,17 +11,29 @@ import { noteSignOut, settleSignOuts } from "./sign-outs";
 /** The pages that are still to be visited. */
 const ROUND = "loft/sign-out-round";
 const PATIENCE_MS = 2000;
+/** So many fit a request. */
+const MOST_HOSTS = 128;
 
 /** One that a cookie of this host's surely reaches. */
 function isRelated(host: string): boolean {
-  const parent = (name: string) => (/[a-z]$/.test(name) && name.split(".").slice(1).join(".")) || name;
+  const parent = (name: string) => /^[^.]+\.(.+\..*[a-z])$/.exec(name)?.[1] ?? name;
   return parent(host) === parent(location.hostname);
+}
+
+const pagesOf = (nodes: Node[]) =>
+  nodes.map(({ address }) => new URL(`//${address}${ownPath}`, location.href));
+
+/** The hosts that a sign-out here reaches. The cluster ends the tokens that are stored at any other. */
+export async function hostsInReach(nodes: Node[]): Promise<string[]> {
+  const pages = pagesOf(nodes);
+  const visited = await answering(pages.filter(({ hostname }) => !isRelated(hostname)).map(String));
+  const reached = pages.filter((page) => isRelated(page.hostname) || visited.includes(String(page)));
+  return [...new Set([location, ...reached].map(({ hostname }) => hostname))].slice(0, MOST_HOSTS);
 }
 
 /** Leaves the round for this tab's next load. */
 export function planRound(cluster: string, nodes: Node[]): void {
-  const pages = nodes.map(({ address }) => new URL(`//${address}${ownPath}`, location.href));
-  const unrelated = pages.filter(({ hostname }) => !isRelated(hostname));
+  const unrelated = pagesOf(nodes).filter(({ hostname }) => !isRelated(hostname));
   const mark = new URLSearchParams({ "signed-out": cluster });
   sessionStorage.setItem(ROUND, JSON.stringify(unrelated.map((page) => `${page}#${mark}`)));
 }

@@ -2,6 +2,8 @@
  * The secret that this tab signs in with. It is chosen as the page loads and never changes, so all that a tab does is
  * done by the user whom it shows, whoever signs in beside it.
  *
+ * A node gives the browser a token of its own to keep in place of one that is offered, which the cluster can end at a sign-out.
+ *
  * The browser keeps each user's secret, and the latest one for new tabs. A tab keeps only its user's number, so
  * signing out leaves no secret in a tab that is closed or asleep.
  *
@@ -62,6 +64,26 @@ export function secret(): string {
   return chosen;
 }
 
+/** It only tells texts apart. */
+const printOf = (text: string) => String([...text].reduce((sum, it) => (sum * 31 + it.charCodeAt(0)) | 0, 0));
+
+const keyOfGiven = (user: number) => `${LATEST}/given/${user}`;
+
+/** Whether the browser has stored its own token for a user in place of this one. */
+export function wasExchanged(given: string, user: number): boolean {
+  return localStorage.getItem(keyOfGiven(user)) === printOf(given);
+}
+
+export function isOffered(): boolean {
+  return sessionStorage.getItem(OFFERED) !== null;
+}
+
+/** Every user's that this address has stored. */
+export function storedSecrets(): string[] {
+  const items = Object.entries(held().items);
+  return items.filter(([key]) => /^\/\d+$/.test(key.slice(LATEST.length))).map(([, secret]) => secret);
+}
+
 export function dropSecret(): void {
   chosen = "";
 }
@@ -107,16 +129,19 @@ export function chooseSecret(): string {
 }
 
 /** The cluster has taken the chosen secret for this user's. Says whether the browser may go on using it. */
-export function rememberSecret(welcome: Welcome): boolean {
+export function rememberSecret({ token_to_store, ...welcome }: Welcome): boolean {
   const [cluster, user] = [welcome.cluster, welcome.user.number];
   // Secrets that were stored without their cluster are older than any sign-out from it.
   if (since().cluster === undefined && lastSignOut(cluster) > 0) {
     forgetSecrets();
-    if (sessionStorage.getItem(OFFERED) === null) return false;
+    if (!isOffered()) return false;
   }
   if (since().cluster !== cluster)
     change({ [SINCE]: JSON.stringify({ cluster, signOut: lastSignOut(cluster) }) });
-  if (sessionStorage.getItem(OFFERED) !== null) change({ [LATEST]: chosen });
+  const isLatest = isOffered() || localStorage.getItem(LATEST) === chosen;
+  if (token_to_store) change({ [keyOfGiven(user)]: printOf(chosen) });
+  chosen = token_to_store ?? welcomes(WELCOME)[0]?.secret ?? chosen;
+  if (isLatest) change({ [LATEST]: chosen });
   withdrawOffer();
   sessionStorage.setItem(USER, String(user));
   renewWelcomes(welcome);
@@ -130,7 +155,9 @@ function allWelcomes(prefix: string): Remembered[] {
 }
 
 const welcomes = (prefix: string): Remembered[] =>
-  allWelcomes(prefix).filter(({ secret }) => secret === chosen);
+  allWelcomes(prefix).filter(
+    ({ secret, welcome }) => secret === chosen || wasExchanged(chosen, welcome.user.number),
+  );
 
 /** The chosen secret takes over from its user's last in every layout. So the end of that one shuts none. */
 function renewWelcomes({ cluster, user: { number, token, expires_s } }: Welcome): void {

@@ -13,8 +13,15 @@ import { button } from "../panels/dialog";
 import { request } from "../server";
 import { keepEdits } from "../unsaved";
 import { ask, latest, stopWorker } from "../worker";
-import { planRound } from "./round";
-import { dropSecret, forgetSecretsEverywhere, settleSecrets, withdrawOffer } from "./secret";
+import { hostsInReach, planRound } from "./round";
+import {
+  dropSecret,
+  forgetSecretsEverywhere,
+  secret,
+  settleSecrets,
+  storedSecrets,
+  withdrawOffer,
+} from "./secret";
 import { settleSignOuts } from "./sign-outs";
 
 const SIGN_OUT_MS = 5000;
@@ -46,6 +53,8 @@ export type Welcome = {
   may_keep: boolean;
   /** All who have a role on the layout. One that was remembered from 0.5.0 does not say. */
   people?: string[];
+  /** The browser's own, to keep in place of the one that it has shown. */
+  token_to_store?: string;
 };
 
 /** Known before any panel is built. Until then it allows nothing. */
@@ -84,9 +93,19 @@ export function canComment(): boolean {
 
 /** Signs out every tab of this browser, whether or not the cluster can be told to end the token. */
 export function signOut(): Promise<void> {
+  const secrets = storedSecrets();
   forgetSecretsEverywhere();
   planRound(cluster, nodes);
-  return leave();
+  return leave(secrets);
+}
+
+async function tellCluster(secrets: string[]): Promise<void> {
+  const body = JSON.stringify({ reached: await hostsInReach(nodes) });
+  const tell = (secret: string) => {
+    const headers = { authorization: `Bearer ${secret}`, "content-type": "application/json" };
+    return request("sign-out", { method: "POST", headers, body, signal: AbortSignal.timeout(SIGN_OUT_MS) });
+  };
+  await Promise.allSettled([...new Set(secrets)].map(tell));
 }
 
 /** What this tab had to say as it signed out, if anything. */
@@ -127,8 +146,8 @@ async function shut(): Promise<void> {
   document.body.inert = false;
 }
 
-/** This tab's part in signing out. */
-export async function leave(): Promise<void> {
+/** This tab's part in signing out. `others` are secrets that the cluster is to hear of besides its own. */
+export async function leave(others: string[] = []): Promise<void> {
   withdrawOffer();
   const kept = keepEdits();
   document.body.inert = true;
@@ -139,7 +158,7 @@ export async function leave(): Promise<void> {
   // A frozen tab can hold up a database, whose work then goes on without this one.
   const late = new Promise((resolve) => setTimeout(resolve, SIGN_OUT_MS));
   await Promise.allSettled([
-    request("sign-out", { method: "POST", signal: AbortSignal.timeout(SIGN_OUT_MS) }),
+    tellCluster([secret(), ...others]),
     settleSignOuts(),
     settleSecrets(),
     Promise.race([erase(() => true), late]),

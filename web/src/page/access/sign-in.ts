@@ -28,6 +28,7 @@ import {
   rememberSecret,
   secret,
   settleSecrets,
+  wasExchanged,
   withdrawOffer,
 } from "./secret";
 import { beginSession, canEdit, leave, me, takeFarewell, type Welcome } from "./session";
@@ -53,7 +54,8 @@ async function accept(invitation: string): Promise<void> {
 function followLink(): void {
   const [given, invitation] = [takeFromAddress("secret"), takeFromAddress("invitation")];
   if (invitation) void accept(invitation);
-  else if (given && (given !== secret() || me.name === "")) void signInWith(given);
+  else if (given && (me.name === "" || (given !== secret() && !wasExchanged(given, me.number))))
+    void signInWith(given);
 }
 
 function controls(problem: string): HTMLElement {

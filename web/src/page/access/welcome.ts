@@ -7,7 +7,7 @@ import { erase, isChosen } from "../keeping";
 import { layoutsWithUnsaved } from "../left-behind";
 import { Refused, requestJson } from "../server";
 import { latest } from "../worker";
-import { forgetWelcomes, rememberedWelcome } from "./secret";
+import { forgetWelcomes, isOffered, rememberedWelcome } from "./secret";
 import { learnFrom, type Welcome } from "./session";
 
 const RETRY_MS = 500;
@@ -24,9 +24,9 @@ function copiesOf({ cluster, user }: Welcome, goes: (layout: string) => boolean)
 }
 
 /** A sign-in that is refused no longer opens any layout. If it was ended before its time, they are erased too. */
-export async function askWelcome(path = "nodes"): Promise<Welcome> {
+export async function askWelcome(path = "nodes", headers = {}): Promise<Welcome> {
   try {
-    return await requestJson<Welcome>(path);
+    return await requestJson<Welcome>(path, { headers });
   } catch (error) {
     if (error instanceof Refused && error.status === 401) {
       const old = forgetWelcomes(() => true);
@@ -76,9 +76,10 @@ export function askWhyRefused(nodes: Node[]): void {
 export async function welcome(): Promise<Welcome> {
   const remembered = rememberedWelcome();
   const late = remembered ? [pause(PATIENCE_MS).then(() => remembered)] : [];
+  const headers = { "loft-page-host": location.hostname, ...(!isOffered() && { "loft-was-stored": "true" }) };
   for (;;) {
     try {
-      return await Promise.race([askWelcome(), ...late]);
+      return await Promise.race([askWelcome("nodes", headers), ...late]);
     } catch (error) {
       if (remembered && !(error instanceof Refused && error.status < 500)) return remembered;
       if (!(error instanceof Refused && error.status === 503)) throw error;

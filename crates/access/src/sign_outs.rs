@@ -1,0 +1,98 @@
+//! Ending the tokens that a browser has stored at hosts which its sign-out could not reach.
+//!
+//! A browser keeps each host's storage apart, so nothing tells it from its user's other browsers at such a host. Theirs end too.
+
+use std::collections::BTreeMap;
+
+use loft_wire::{Author, Claims, StoredAt};
+use serde::{Deserialize, Serialize};
+
+use crate::Users;
+
+/// Any further ones count as missed.
+const MAX_HOSTS: usize = 128;
+
+/// One user's.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SignOuts {
+    count: u32,
+    /// For each host that the last has reached, the number of the last that missed it.
+    reached: BTreeMap<u64, u32>,
+}
+
+impl SignOuts {
+    pub fn is_empty(&self) -> bool {
+        self.count == 0
+    }
+
+    /// Whether one since a token was stored has missed its host.
+    pub fn have_missed(&self, stored: StoredAt) -> bool {
+        self.last_to_miss(stored.host) > stored.sign_outs
+    }
+
+    fn last_to_miss(&self, host: u64) -> u32 {
+        self.reached.get(&host).copied().unwrap_or(self.count)
+    }
+}
+
+fn hash_of(host: &str) -> u64 {
+    u64::from_le_bytes(*blake3::hash(host.as_bytes()).as_bytes().first_chunk().expect("a hash is longer"))
+}
+
+impl Users {
+    /// The claims for a page at a host to store, unless it has them. One that it has stored already is older than any sign-out.
+    pub fn to_store(&self, claims: &Claims, host: &str, is_new: bool) -> Option<Claims> {
+        let (host, count) = (hash_of(host), self.accounts.get(&claims.author)?.sign_outs.count);
+        let stored = Some(StoredAt { host, sign_outs: if is_new { count } else { 0 } });
+        claims.stored.is_none_or(|it| it.host != host).then_some(Claims { stored, ..*claims })
+    }
+
+    /// Ends what a user's browsers have stored, but at the hosts where the one that signs out can forget its own.
+    pub fn end_stored_tokens(&mut self, author: Author, reached: &[String]) {
+        let old = &mut self.account(author).sign_outs;
+        let reached = reached.iter().take(MAX_HOSTS).map(|it| hash_of(it));
+        let reached = reached.map(|host| (host, old.last_to_miss(host))).collect();
+        *old = SignOuts { count: old.count.saturating_add(1), reached };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Gate, Role};
+
+    #[test]
+    fn a_sign_out_ends_its_users_stored_tokens_at_the_hosts_that_it_missed() {
+        let cluster = r#"{"cluster":"test","layout":"main","secret":"secret","nodes":[]}"#;
+        let (gate, mut users) = (Gate::new(&serde_json::from_str(cluster).unwrap()), Users::default());
+        gate.set_date(0, 0);
+        let [ann, bob] = [("ann", 1), ("bob", 2)].map(|(name, id)| {
+            users.add(name, Role::Editor).unwrap();
+            users.claims(name, None, 0, 1_000, id).unwrap()
+        });
+        let mut version = 0;
+        let mut admits = |users: &Users, claims: Claims| {
+            version += 1;
+            gate.learn(version, users.clone());
+            gate.admit(&gate.issue(&claims).token, "main").is_ok()
+        };
+        let [at_a, at_b] = ["a", "b"].map(|host| users.to_store(&ann, host, true).unwrap());
+        let bobs = users.to_store(&bob, "b", true).unwrap();
+        assert_eq!(users.to_store(&at_a, "a", true), None);
+        assert_eq!(users.to_store(&at_a, "b", true), Some(at_b));
+
+        users.end_stored_tokens(ann.author, &["a".into()]);
+        let [later, older] = [true, false].map(|is_new| users.to_store(&ann, "b", is_new).unwrap());
+        assert_eq!([ann, at_a, later, bobs].map(|it| admits(&users, it)), [true; 4]);
+        assert_eq!([at_b, older].map(|it| admits(&users, it)), [false; 2]);
+
+        users.end_stored_tokens(ann.author, &["a".into(), "b".into()]);
+        assert_eq!([at_a, later, at_b].map(|it| admits(&users, it)), [true, true, false]);
+        let entries = Vec::from_iter(users.changes_since(&Users::default()));
+        let read = Users::read(entries.iter().map(|(key, value)| (key.as_str(), value.as_deref().unwrap())));
+        assert!(read.unwrap() == users);
+
+        users.sign_out(&later, 0);
+        assert!(!admits(&users, ann), "it is revoked with the token that it stands for");
+    }
+}
