@@ -10,8 +10,6 @@ use std::hash::Hash;
 
 use stateright::{Checker, Expectation, HasDiscoveries, Model};
 
-const THREADS: usize = 8;
-
 /// Visits every state of a model. Panics with a trace if a property fails or a wanted state is never reached.
 pub fn prove<M>(model: M)
 where
@@ -19,8 +17,9 @@ where
     M::State: Clone + Debug + Hash + PartialEq + Send + Sync,
     M::Action: Clone + Debug + PartialEq + Send + Sync,
 {
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(2));
     let checker =
-        model.checker().threads(THREADS).finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
+        model.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
     println!("{:?}: {} states", checker.model(), checker.unique_state_count());
     checker.assert_properties();
 }

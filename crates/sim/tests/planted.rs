@@ -22,8 +22,9 @@ fn assert_caught_from(first: u64, planted: Planted, check: Check) {
         .into_par_iter()
         .map(|seed| first + u64::from(seed))
         .by_exponential_blocks()
-        .find_first(|seed| is_caught(seed) && run(*seed, &Options::default()).violation.is_none());
-    assert!(seed.is_some(), "no seed that passes without {planted:?} caught it as {check:?}");
+        .find_first(is_caught);
+    let seed = seed.unwrap_or_else(|| panic!("no seed caught {planted:?} as {check:?}"));
+    assert_eq!(run(seed, &Options::default()).violation, None, "seed {seed} fails without {planted:?} too");
 }
 
 #[test]
