@@ -1496,7 +1496,10 @@ components:
         entries: { type: array, items: { $ref: "#/components/schemas/EntryKey" }, description: What to dismiss or restore. }
         shape: { type: string, description: "The shape of the lost work, or the id that a renamed one was given." }
         attrs: { type: array, items: { type: string } }
-        lost: { type: object, additionalProperties: { $ref: "#/components/schemas/Value" } }
+        lost:
+          type: object
+          description: Each lost value, or `null` if its attribute was to be taken away.
+          additionalProperties: { oneOf: [{ $ref: "#/components/schemas/Value" }, { type: "null" }] }
         deleted: { type: boolean }
         frozen: { type: boolean, description: "Present if the work fell to a freeze, which may have been thawed since." }
         constraints: { type: array, items: { type: string }, description: The equations and rules that went with the shape. }
@@ -1541,7 +1544,16 @@ components:
           required: [op, values]
           properties:
             op: { const: set }
-            values: { type: object, additionalProperties: { $ref: "#/components/schemas/Value" } }
+            values:
+              type: object
+              additionalProperties:
+                oneOf:
+                  - $ref: "#/components/schemas/Value"
+                  - type: object
+                    description: Takes a further attribute away.
+                    required: [absent]
+                    properties: { absent: { const: true } }
+                    additionalProperties: false
           additionalProperties: false
         - title: Move
           type: object

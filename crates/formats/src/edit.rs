@@ -32,9 +32,7 @@ fn read_nested(mut object: Object, depth: usize) -> Result<Request, FormatError>
     pass_over_envelope(&mut object);
     let request = match object.require("op", Object::take_str)?.as_str() {
         "create" => return read_create(object),
-        "set" => Request::Set {
-            values: without_errors(object.require("values", Object::take_object)?.into_values()?)?,
-        },
+        "set" => Request::Set { values: read_written(object.require("values", Object::take_object)?)? },
         "move" => Request::Move {
             shapes: object.require("shapes", Object::take_strs)?,
             dx: object.take_thousandths("dx")?.unwrap_or(0),
@@ -125,6 +123,30 @@ fn without_errors(values: Vec<(String, Value)>) -> Result<Vec<(String, Value)>, 
     }
 }
 
+/// An attribute that is to be taken away is `{"absent":true}`.
+fn read_written(values: Object) -> Result<Vec<(String, Value)>, FormatError> {
+    let is_absent = |raw: &str| {
+        let says_so = |mut it: Object| {
+            it.take_raw("absent") == Some("true") && it.finish().is_ok()
+        };
+        raw.starts_with('{') && Object::parse(raw).is_ok_and(says_so)
+    };
+    let read = |(name, raw): (String, &str)| {
+        let value = if is_absent(raw) { Value::Absent } else { read_value(&name, raw)? };
+        Ok((name, value))
+    };
+    without_errors(values.into_raw().map(read).collect::<Result<_, FormatError>>()?)
+}
+
+/// Some values as [`read_written`] reads them.
+fn written_json(values: &[(String, Value)]) -> String {
+    let add = |object: ObjectWriter, (name, value): &(String, Value)| match value {
+        Value::Absent => object.raw(name, r#"{"absent":true}"#),
+        _ => object.value(name, value),
+    };
+    values.iter().fold(ObjectWriter::default(), add).finish()
+}
+
 /// An attribute that is in error is `{"error":"text"}` or `{"error":"number"}`. One that is out of range has its number too.
 fn read_create(mut object: Object) -> Result<Request, FormatError> {
     let (shape, kind) =
@@ -200,7 +222,7 @@ pub fn edit_json(request: &Request) -> String {
         Request::Create { shape, kind, values } => {
             with_created(op("create").field("shape", shape).field("kind", kind), values)
         }
-        Request::Set { values } => op("set").raw("values", &ObjectWriter::default().values(values).finish()),
+        Request::Set { values } => op("set").raw("values", &written_json(values)),
         Request::Place { values } => {
             let named = |(shape, field, number): &loft_layout::Placed| {
                 (loft_layout::attribute_name(&format!("~{shape:?}"), field.name()), Value::Number(*number))

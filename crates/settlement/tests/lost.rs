@@ -599,6 +599,22 @@ fn a_grave_and_its_entries_bring_everything_back() {
 }
 
 #[test]
+fn a_lost_emptying_is_recorded_as_one_from_level_8() {
+    for (is_at_level_7, lost) in [(false, Value::Absent), (true, Value::Number(0))] {
+        let mut office = Office::with(&["A.dn 50"]);
+        office.ask(ANA, &Request::Set { values: vec![("A.dn".into(), Value::Absent)] });
+        office.edit(BEN, "A.dn 65");
+        office.share();
+        if is_at_level_7 {
+            office.trailing.settle_as_at_level_7();
+        }
+        office.cut(Ruling::default());
+        let works = Vec::from_iter(office.open.values().map(|it| &it.work));
+        assert!(matches!(works[..], [Work::Write { value, .. }] if *value == lost), "{works:?}");
+    }
+}
+
+#[test]
 fn a_rejection_has_its_equation() {
     let edits = [(ANA, LINK), (BEN, "d: B.x = A.x + 60")];
     assert_eq!(apart(&[], &edits), ["Ben's B.x = A.x + 60 as a cycle"]);

@@ -50,7 +50,13 @@ fn json_of(value: &Value) -> Json {
 fn describe(copy: &LocalCopy, report: &Report) -> Json {
     let mut described = match &report.matter {
         Matter::Lost { shape, deleted, frozen, values, ties } => {
-            let value = |(field, value): &(String, Value)| json!({"field": field, "attribute": attribute_name(shape, field), "value": json_of(value)});
+            let value = |(field, value): &(String, Value)| {
+                let mut described = json!({"field": field, "attribute": attribute_name(shape, field)});
+                if *value != Value::Absent {
+                    described["value"] = json_of(value);
+                }
+                described
+            };
             let holder = |(field, _): &(String, _)| copy.layout().shape(shape)?.attribute(field)?.held_by();
             json!({
                 "heldBy": values.iter().find_map(holder).map(|it| it.sign().to_string()),

@@ -7,8 +7,8 @@ export type Loss = {
   kind: "overridden" | "overwrote";
   shape: string | null;
   deleted: boolean;
-  /** Each lost value, with its attribute's field and full name. */
-  values: { field: string; attribute: string; value: Value }[];
+  /** Each lost value, with its attribute's field and full name. An emptying has no `value`. */
+  values: { field: string; attribute: string; value?: Value }[];
   constraints: string[];
   /** The other writer, and whether that is this user too. */
   writer: string | null;

@@ -230,6 +230,10 @@ impl Draft<'_> {
                 format!("{shape_name}, a {}, cannot have an attribute {name}{why}", raw.kind(shape));
             return Err(Refusal::new(Reason::Unknown, message));
         }
+        if *value == Value::Absent && Field::standard(raw.kind(shape)).contains(&field) {
+            let message = format!("{} is a standard attribute, and cannot be taken away", attribute_name(shape_name, name));
+            return Err(Refusal::new(Reason::Malformed, message));
+        }
         check_value(shape_name, &field, value)?;
         // One that has been taken away still has a write to displace.
         let attr = attr.or_else(|| raw.attr(shape, &field));

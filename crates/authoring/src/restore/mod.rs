@@ -226,7 +226,7 @@ fn add_values(
         (Vec::new(), back.requests.iter().any(|it| matches!(it, Request::Create { .. })));
     _ = layout.foresee(writer, &Request::Batch(back.requests.clone()), &mut |after| {
         for (name, value, entry) in &values {
-            let shows = after.get(name).as_ref() == Some(value);
+            let shows = shows(after, name, value);
             if !shows && let Some(locked) = after.attribute(name).filter(|it| it.is_locked()) {
                 let holder = locked.held_by().map_or("a constraint".into(), |it| it.sign().to_string());
                 back.left_out.push(format!("{name} is held by {holder}"));
@@ -241,11 +241,19 @@ fn add_values(
     });
     back.requests.extend((is_astray && !wanted.is_empty()).then_some(Request::Set { values: wanted }));
     _ = layout.foresee(writer, &Request::Batch(back.requests.clone()), &mut |after| {
-        let missed = aims.extract_if(.., |(name, value, _)| after.get(name).as_ref() != Some(*value));
+        let missed = aims.extract_if(.., |(name, value, _)| !shows(after, name, value));
         back.left_out
             .extend(missed.map(|(name, ..)| format!("{name} is now tied to another of these values")));
     });
     aims.into_iter().filter_map(|(.., entry)| entry).collect()
+}
+
+/// An attribute that has been taken away is still there while an equation names it.
+fn shows(layout: &Layout, name: &str, value: &Value) -> bool {
+    layout.attribute(name).map_or(*value == Value::Absent, |it| {
+        it.value() == value.or_empty(it.field())
+            && (*value != Value::Absent || layout.raw().is_emptied(it.attr()))
+    })
 }
 
 /// Requests for free shapes in the place of those that the `later` ties wait for, with the attributes that they name.

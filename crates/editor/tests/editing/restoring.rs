@@ -2,8 +2,8 @@
 
 use loft_authoring::Restoration;
 use loft_editor::Host;
-use loft_layout::Request;
-use loft_settlement::lost::Entry;
+use loft_layout::{Request, Value};
+use loft_settlement::lost::{Entry, Work};
 use serde_json::{Value as Json, json};
 
 use crate::desk::{Desk, RUN};
@@ -143,16 +143,56 @@ fn of_a_number_and_a_text_with_one_name_the_later_shows_and_the_other_is_lost_wo
 }
 
 #[test]
-#[should_panic(expected = "a lost emptying comes back as a value")]
 fn a_lost_emptying_is_restored_as_an_emptying() {
-    let (mut ana, mut ben) = pair(&[]);
+    let values = [json!(50), json!("DN50")];
+    for (old, his) in values.iter().flat_map(|old| [json!(65), json!("DN65")].map(|his| (old, his))) {
+        for is_script in [false, true] {
+            let (mut ana, mut ben) = pair(&[]);
+            ana.edit(json!({"op": "set", "values": {"A.dn": old}}));
+            ana.exchange(&mut ben);
+            assert!(ana.set("A", "dn", ""));
+            ben.edit(json!({"op": "set", "values": {"A.dn": his}}));
+            ana.exchange(&mut ben);
+            let losses = ana.losses();
+            assert!(matches!(&losses[..], [Entry { work: Work::Write { value: Value::Absent, .. }, .. }]));
+            let left_out = if is_script {
+                let Restoration { requests, left_out, .. } = offer(&mut ana, &losses);
+                assert!(send(&mut ana, &Request::Batch(requests)));
+                left_out
+            } else {
+                ana.bring_back(&losses)
+            };
+            assert_eq!((ana.host.layout.get("A.dn"), left_out), (None, vec![]), "{old} {his}");
+        }
+    }
+}
+
+#[test]
+fn a_script_can_take_away_only_a_further_attribute() {
+    let (mut ana, _) = pair(&[]);
     ana.edit(json!({"op": "set", "values": {"A.dn": 50}}));
-    ana.exchange(&mut ben);
-    assert!(ana.set("A", "dn", "") && ben.set("A", "dn", "65"));
-    ana.exchange(&mut ben);
-    let losses = ana.losses();
-    assert_eq!((losses.len(), ana.bring_back(&losses)), (1, Vec::new()));
-    assert_eq!(ana.host.layout.get("A.dn"), None, "a lost emptying comes back as a value");
+    let taken = ["A.dn", "A.w", "A.label"]
+        .map(|name| send(&mut ana, &Request::Set { values: vec![(name.into(), Value::Absent)] }));
+    assert_eq!((taken, ana.host.layout.get("A.dn")), ([true, false, false], None));
+}
+
+#[test]
+fn an_emptying_is_restored_under_a_new_equation_or_with_its_shape() {
+    let set = json!({"op": "set", "values": {"A.dn": 65}});
+    let tie = json!({"op": "define", "constraint": "c", "eq": "B.w := A.dn"});
+    for (his, shown) in
+        [(vec![set, tie], Some(Value::Number(0))), (vec![json!({"op": "delete", "shape": "A"})], None)]
+    {
+        let (mut ana, mut ben) = pair(&[]);
+        ana.edit(json!({"op": "set", "values": {"A.dn": 50}}));
+        ana.exchange(&mut ben);
+        assert!(ana.set("A", "dn", ""));
+        his.into_iter().for_each(|edit| ben.edit(edit));
+        assert_eq!(restore(&mut ana, &mut ben).left_out, [""; 0]);
+        assert_eq!((ana.host.layout.get("A.dn"), ana.host.layout.shape_count()), (shown, 3));
+        ana.host.edit(&Request::Remove { constraint: "c".into() }).ok();
+        assert_eq!(ana.host.layout.get("A.dn"), None);
+    }
 }
 
 #[test]

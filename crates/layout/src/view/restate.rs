@@ -67,7 +67,7 @@ impl Layout {
                 Op::Write { field, .. } if field.is_hidden() => None,
                 Op::Write { shape, field, value } => Some(match name_of(shape) {
                     Some(shape) => Ok(Request::Set {
-                        values: vec![(attribute_name(&shape, field.name()), value.or_empty(field))],
+                        values: vec![(attribute_name(&shape, field.name()), value.clone())],
                     }),
                     None => Err(format!("{} = {}, on a shape that is gone", field.name(), typed(value))),
                 }),

@@ -152,7 +152,7 @@ impl<'a> Ties<'a> {
 
 /// The entry for a write that does not show. Its winner is the colleague's wish that holds the attribute now, if one does.
 pub(super) fn entry(layout: &mut Layout, id: Priority, write: &Write) -> Entry {
-    let ((identity, field), value) = (write.place.clone(), write.value.or_empty(&write.place.1));
+    let ((identity, field), value) = (write.place.clone(), write.value.clone());
     let wish = decider(layout, identity, &field).and_then(|attr| layout.raw_mut().taken_at(attr));
     let reinstated = || {
         let attribute = layout.raw().attribute_view(layout.raw().attr_of(identity, &field)?);

@@ -353,7 +353,7 @@ impl Recorder {
         if is_replayed {
             return;
         }
-        let spared = still_sources(layout, deferred, edit, reading.named);
+        let spared = still_sources(layout, deferred, edit, reading.named, self.cut.rules);
         spared.into_iter().for_each(|(priority, write)| self.watch_again(priority, write));
     }
 

@@ -59,6 +59,7 @@ pub(super) fn still_sources(
     deferred: &mut Deferred,
     edit: Priority,
     mut named: Vec<(Priority, Place)>,
+    rules: Rules,
 ) -> Vec<(Priority, Write)> {
     let mut cells = Vec::new();
     named.retain(|(write, (shape, field))| {
@@ -77,7 +78,9 @@ pub(super) fn still_sources(
     let raw = layout.raw();
     let watched = |(write, place): (Priority, Place)| {
         let attr = raw.attr_of(place.0, &place.1).filter(|&attr| raw.write_in_force(attr) == Some(write))?;
-        let value = if raw.is_absent(attr) { Value::Absent } else { raw.shown(attr) };
+        // One that a constraint names shows as empty.
+        let is_emptied = rules == Rules::Level8 && raw.is_emptied(attr);
+        let value = if is_emptied || raw.is_absent(attr) { Value::Absent } else { raw.shown(attr) };
         Some((write, Write { place, value, sure: true, later: Vec::new() }))
     };
     named.into_iter().filter_map(watched).collect()
@@ -154,7 +157,7 @@ impl Spared {
             named.extend(self.places.extract_if(run, |_, _| true));
         }
         self.displaced.extend(named.iter().filter(|_| !is_void).map(|it| it.0));
-        for (priority, write) in still_sources(layout, deferred, edit.priority(), named) {
+        for (priority, write) in still_sources(layout, deferred, edit.priority(), named, self.rules) {
             self.displaced.remove(&priority);
             self.places.insert(priority, write.place.clone());
             self.writes.insert(priority, write);

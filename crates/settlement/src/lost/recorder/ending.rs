@@ -38,7 +38,11 @@ impl Recorder {
             *winner = layout.freeze_with(*winner).map_or(*winner, |it| loft_layout::pins_of(it.id()));
         }
         for entry in &mut entries {
-            if let Work::Write { shape: Shape { handle, .. }, .. } = &mut entry.work {
+            if let Work::Write { shape: Shape { handle, .. }, field, value } = &mut entry.work {
+                // Every server must write the same rows, and release 0.5.0 has an emptying as the empty value.
+                if cut.rules < Rules::Level8 {
+                    *value = value.or_empty(field);
+                }
                 handle.origin = self.lines.origin_of(layout, handle.shape).unwrap_or(handle.origin);
             }
         }
