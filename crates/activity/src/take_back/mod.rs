@@ -4,6 +4,7 @@
 mod fates;
 mod force;
 mod inverse;
+mod rounding;
 mod since;
 mod sums;
 mod things;

@@ -4,6 +4,7 @@ use loft_difference::{Aim, Kept, attribute_of, value_of};
 use loft_layout::{Field, Id, Layout, Priority, ShapeView, Value};
 use rustc_hash::FxHashMap;
 
+use super::rounding::even_out;
 use super::since::{Aftermath, Placing};
 
 /// What is to become of the values. Each text goes on from an attribute's name.
@@ -29,18 +30,21 @@ pub(super) fn courses(
     reversal: Option<Priority>,
     user_of: &dyn Fn(Priority) -> String,
 ) -> Courses {
-    let mut courses = Courses::default();
+    let (mut courses, mut shifted) = (Courses::default(), Vec::new());
     for (aim, aftermath) in aims {
         let Some(shape) = now.shape_by(aim.shape.1) else { continue };
         match course(&aim, aftermath, shape, reversal, user_of) {
             Course::To(to, work) => {
                 courses.work.extend(work.map(|it| ((shape.id(), aim.field.clone()), it)));
+                let is_shifted = to != aim.to || value_of(shape, &aim.field) != aim.from;
+                shifted.extend(attribute_of(shape, &aim.field).filter(|_| is_shifted).map(|it| it.attr()));
                 courses.aims.push(Aim { to, ..aim });
             }
             Course::Kept(why) => courses.kept.push(Kept { shape: shape.handle(), field: aim.field, why }),
             Course::Follows => {}
         }
     }
+    even_out(&mut courses.aims, shifted, now);
     courses
 }
 
