@@ -45,8 +45,22 @@ A keep that was divided earlier is taken back likewise, so a chain of removals w
 a gesture that turns the constraint round has its keep on another attribute, which a later gesture's write outranks, and which may end as it began. Each share now follows its gesture's own rows.
 
 **Still open.** There can be as many shares as removals times gestures, so a cut does a fixed amount of this work, counted alike on every server. That was not timed.
-Nor are overdue ties and removals taken back: that would free and reuse handles in the layout whose keeps decide values. `so_do_two_offline_ties` is expected to fail. In both cases one edit is named for the sum, as before.
+Past that, one edit is named for the sum, as before.
 Taking that one back asks if a corrected keep went a distance that nothing else of the change did.
 
 **It did change values, at first.** The shares are worked out in the layout whose keeps count, by steps that are then reversed. A shape's first value was taken back to "unwritten", which the layout stores under a priority of its own, so the reverse step did not know it and did nothing.
 Later keeps of that replay were then from a 0, and in seed 2725 a removal stopped the server. I first took it for a stale handle, and a guard there made the seed pass while the keeps stayed wrong. The reverse step now goes by the priority that was stored.
+
+## Offline ties, removals and deletions
+
+These were not taken back at first, since that would free and reuse handles in the layout whose keeps decide values. Now a removal that has one upstream is divided on a clone, which is thrown away, so no mistake there can reach a value. Writes alone are still taken back in place.
+A clone counts as a quarter of the layout's shapes, so a full ship affords some 60 in a cut. That was not timed. The walk upstream goes by places, and on through the constraints that overdue edits have ended.
+
+`so_they_are_if_they_tie_untie_and_delete` holds each edit to what it did on its laptop. It found two wrong guesses:
+
+| seed | guess | what failed |
+|---|---|---|
+| 147 | A removed tie needs only the shapes that its own edit deletes | A later edit deleted one that had no ties left, so the tie could not come back |
+| 953 | A keep that is as its author carried it has no shares | Two edits had moved it out and back. Such keeps are now divided too, but only within a 64th of the work, since most removals are of that kind |
+
+**Why a bound stays.** The shares are a number for each removal and gesture: 1,000 removals along a chain that 1,000 offline drags have moved have a million, which differ. They cannot wait for a question, since an outranked write is gone by then. So the choice is between a bound and settlement that stalls for everybody, and no value depends on them.

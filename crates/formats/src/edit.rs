@@ -126,9 +126,7 @@ fn without_errors(values: Vec<(String, Value)>) -> Result<Vec<(String, Value)>, 
 /// An attribute that is to be taken away is `{"absent":true}`.
 fn read_written(values: Object) -> Result<Vec<(String, Value)>, FormatError> {
     let is_absent = |raw: &str| {
-        let says_so = |mut it: Object| {
-            it.take_raw("absent") == Some("true") && it.finish().is_ok()
-        };
+        let says_so = |mut it: Object| it.take_raw("absent") == Some("true") && it.finish().is_ok();
         raw.starts_with('{') && Object::parse(raw).is_ok_and(says_so)
     };
     let read = |(name, raw): (String, &str)| {

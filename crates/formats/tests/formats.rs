@@ -64,7 +64,10 @@ fn a_bad_edit_is_answered_with_the_place_and_the_cause() {
         (r#"{"op":"delete","shape":"A","shape":"B"}"#, r#""shape" appears twice"#),
         (r#"{"op":"move","shapes":["A"],"dx":"5"}"#, r#""dx" must be a number, not "5""#),
         (r#"{"op":"move","shapes":["A"],"xd":5}"#, r#"unknown field "xd""#),
-        (r#"{"op":"set","values":{"A.dn":{"absent":false}}}"#, r#""A.dn" must be a number or valid text, not {"absent":false}"#),
+        (
+            r#"{"op":"set","values":{"A.dn":{"absent":false}}}"#,
+            r#""A.dn" must be a number or valid text, not {"absent":false}"#,
+        ),
         (r#"{"op":"set","values":{"A.x":null}}"#, r#""A.x" must be a number or text, not null"#),
         (
             r#"{"op":"batch","edits":[{"op":"remove","constraint":7}]}"#,

@@ -1,21 +1,24 @@
 //! Dividing a corrected keep among the overdue gestures that have moved it, for the activity. No value depends on this.
 //!
-//! A replay comes to a removal with the constraint still there. Their writes upstream of it are then taken back, the newest
-//! gesture first, to see what the keep would have been without each. That costs a solve for each removal and gesture.
+//! A replay comes to a removal with the constraint still there. Their writes, ties and removals upstream of it are then taken
+//! back, the newest gesture first, to see what the keep would have been without each. That costs a solve for each removal and gesture.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use loft_layout::raw::{Slot, UNWRITTEN};
-use loft_layout::{Edit, Layout, Op, Priority, Value, Writer};
-use loft_solver::{Attr, Con, Rank};
-use rustc_hash::{FxHashMap, FxHashSet};
+use loft_layout::raw::{ConstraintRecord, ShapeRecord, Slot, UNWRITTEN};
+use loft_layout::{Edit, Id, Layout, Op, Priority, Value, Writer};
+use loft_solver::{Con, Rank};
+use rustc_hash::FxHashMap;
 
 use crate::deferred::Deferred;
 use crate::notes::{self, Kept, Place, place_of};
-use crate::upstream::{adjustable, walk};
+use crate::upstream::adjustable;
 
 /// A cut divides no further keep once it has done so much work, in attributes walked. It is counted alike on every server.
 const MOST_WORK: usize = 1 << 22;
+/// After so much, it passes over those that have come out as their authors had them, in which shares can only cancel.
+const MOST_WORK_UNCHANGED: usize = MOST_WORK / 64;
 /// What it costs to remember an edit or a write.
 const NOTE_WORK: usize = 16;
 /// What a solve costs, besides a sixteenth of the walk.
@@ -33,15 +36,29 @@ struct Run {
     before: (Priority, Value),
 }
 
+/// A constraint as an overdue edit found it, before removing it or deleting one of its shapes.
+struct Ending {
+    gesture: Priority,
+    order: [Priority; 2],
+    constraint: ConstraintRecord,
+    /// Its shapes, since that edit or a later one may delete them.
+    shapes: Vec<ShapeRecord>,
+    terms: Vec<Place>,
+    /// Those of its adjustable terms.
+    slots: Vec<Option<Slot>>,
+}
+
 #[derive(Clone, Default)]
 pub(crate) struct Sharing {
-    /// The cut's overdue edits.
-    overdue: FxHashSet<Priority>,
+    /// The cut's overdue edits, each with its gesture once it has been replayed.
+    overdue: FxHashMap<Priority, Priority>,
     /// The removals up to this time were settled without those.
     settled_us: u64,
     /// Each writer's latest gesture, and the first edit of that.
     gestures: FxHashMap<Writer, (u32, Priority)>,
     runs: FxHashMap<Place, Vec<Run>>,
+    /// By each attribute that their constraints could adjust.
+    endings: FxHashMap<Place, Vec<Arc<Ending>>>,
     work: usize,
     pub shares: Shares,
 }
@@ -53,14 +70,14 @@ impl Sharing {
             self.settled_us = bound_us;
         }
         if self.spend(NOTE_WORK) {
-            self.overdue.insert(edit.priority());
+            self.overdue.insert(edit.priority(), edit.priority());
         }
     }
 
     /// Takes in an edit that a replay is about to apply.
     pub fn note(&mut self, layout: &Layout, deferred: &Deferred, edit: &Edit) {
         let here = edit.priority();
-        if !self.overdue.contains(&here) {
+        if !self.overdue.contains_key(&here) {
             return;
         }
         let gesture = edit.gesture().map_or(here, |gesture| {
@@ -68,6 +85,7 @@ impl Sharing {
             *latest = if latest.0 == gesture.number { *latest } else { (gesture.number, here) };
             latest.1
         });
+        self.overdue.insert(here, gesture);
         for (last, op) in edit.parts() {
             let Op::Write { shape, field, .. } = op else { continue };
             let (place, raw) = ((shape.resolve(here), field.clone()), layout.raw());
@@ -88,18 +106,19 @@ impl Sharing {
     /// begins and ends solved, and as it was.
     pub fn divide(
         &mut self,
-        layout: &mut Layout,
+        (layout, deferred): (&mut Layout, &Deferred),
         con: Con,
         [removal, version]: [Priority; 2],
         is_as_carried: bool,
     ) {
-        if self.runs.is_empty() {
+        if self.overdue.is_empty() {
             return;
         }
         let places = Vec::from_iter(adjustable(layout.raw().solver(), con).map(|it| place_of(layout, it)));
+        let (id, edit) = (layout.raw().constraint_id(con), removal.with_part(0));
         let keeps = |layout: &mut Layout| {
-            let own = layout.raw_mut().keep_for(con, removal);
-            let edit = removal.with_part(0);
+            let own =
+                layout.raw().find_constraint(id).and_then(|con| layout.raw_mut().keep_for(con, removal));
             Vec::from_iter(places.iter().map(|place| match &own {
                 Some(own) if (own.shape.resolve(edit), &own.field) == (place.0, &place.1) => {
                     Some((Rank { wish: own.above.resolve(edit), lift: version }, own.value.clone()))
@@ -108,16 +127,21 @@ impl Sharing {
             }))
         };
         let mut after = keeps(layout);
-        let was_settled = removal.time() <= self.settled_us && !self.overdue.contains(&removal.with_part(0));
-        let Some(steps) = (was_settled && !is_as_carried).then(|| self.steps_behind(layout, con)).flatten()
-        else {
+        self.note_ending(layout, con, [removal, version]);
+        let was_settled = removal.time() <= self.settled_us && !self.overdue.contains_key(&edit);
+        let is_due = was_settled && (!is_as_carried || self.work <= MOST_WORK_UNCHANGED);
+        let Some(steps) = is_due.then(|| self.steps_behind(layout, con)).flatten() else {
             let replaced =
                 places.iter().zip(after).filter(|(place, keep)| notes::kept(layout, place) != *keep);
             return replaced.for_each(|(place, _)| _ = self.shares.remove(place));
         };
+        // Ties that come and go would take each other's handles in the layout whose keeps count.
+        let mut scratch = reties(&steps).then(|| layout.clone());
+        scratch.iter_mut().for_each(|it| deferred.clone().make_all(it));
+        let (is_scratch, layout) = (scratch.is_some(), scratch.as_mut().unwrap_or(layout));
         let (mut shares, mut undo) = (vec![Vec::new(); places.len()], Vec::new());
         for (gesture, steps) in steps.into_iter().rev() {
-            undo.extend(steps.into_iter().rev().filter_map(|it| it.take(layout)));
+            undo.extend(steps.into_iter().rev().filter_map(|it| it.1.take(layout)));
             layout.solve();
             let before = keeps(layout);
             for (at, share) in shares.iter_mut().enumerate().filter(|it| before[it.0] != after[it.0]) {
@@ -125,26 +149,80 @@ impl Sharing {
             }
             after = before;
         }
-        undo.into_iter().rev().for_each(|it| _ = it.take(layout));
+        undo.into_iter().rev().filter(|_| !is_scratch).for_each(|it| _ = it.take(layout));
         layout.solve();
         self.shares.extend(places.into_iter().zip(shares));
     }
 
+    /// Remembers a constraint that is about to go, if the edit that ends it is overdue.
+    fn note_ending(&mut self, layout: &Layout, con: Con, [removal, version]: [Priority; 2]) {
+        let Some(&gesture) = self.overdue.get(&removal.with_part(0)) else { return };
+        let (raw, solver) = (layout.raw(), layout.raw().solver());
+        if !self.spend(4 * NOTE_WORK * solver.terms(con).count()) {
+            return;
+        }
+        let ending = Arc::new(Ending {
+            gesture,
+            order: [removal, version],
+            constraint: raw.constraint_record(con),
+            shapes: raw.shapes_of(con).map(|it| raw.shape_record(it)).collect(),
+            terms: solver.terms(con).map(|it| place_of(layout, it)).collect(),
+            slots: adjustable(solver, con).map(|it| raw.slot(it)).collect(),
+        });
+        for place in &ending.terms[..ending.slots.len()] {
+            self.endings.entry(place.clone()).or_default().push(ending.clone());
+        }
+    }
+
     /// What takes each gesture back upstream of a constraint, the oldest first, if there is work left for that.
-    fn steps_behind(&mut self, layout: &Layout, con: Con) -> Option<BTreeMap<Priority, Vec<Step>>> {
-        let (mut upstream, mut steps) = (BTreeSet::new(), BTreeMap::<_, Vec<_>>::new());
-        self.spend(0).then(|| walk(layout.raw().solver(), con, |attr| upstream.insert(attr)))?;
-        for &attr in &upstream {
-            let place = place_of(layout, attr);
+    fn steps_behind(&mut self, layout: &Layout, con: Con) -> Option<Steps> {
+        let (raw, solver) = (layout.raw(), layout.raw().solver());
+        let (mut upstream, mut steps, mut met) = (BTreeSet::new(), Steps::new(), BTreeSet::new());
+        let mut stack =
+            self.spend(0).then(|| Vec::from_iter(solver.terms(con).map(|it| place_of(layout, it))))?;
+        let mut add = |gesture, order, step| steps.entry(gesture).or_default().push((order, step));
+        while let Some(place) = stack.pop() {
+            if !upstream.insert(place.clone()) {
+                continue;
+            }
             for Run { gesture, last, before } in self.runs.get(&place).into_iter().flatten() {
-                steps.entry(*gesture).or_default().push(Step::Write { attr, of: *last, to: before.clone() });
+                add(
+                    *gesture,
+                    [*last; 2],
+                    Step::Write { place: place.clone(), of: *last, to: before.clone() },
+                );
             }
             for (gesture, before) in self.shares.get(&place).into_iter().flatten() {
                 let to = Some(Slot { version: Priority::default(), keep: before.clone() });
-                steps.entry(*gesture).or_default().push(Step::Keep { attr, to });
+                add(*gesture, [*gesture; 2], Step::Keep { place: place.clone(), to });
+            }
+            let mut ties = Vec::new();
+            if let Some(attr) = raw.attr_of(place.0, &place.1) {
+                let computing =
+                    solver.constraints_at(attr).filter(|&it| adjustable(solver, it).any(|it| it == attr));
+                for con in computing.filter(|&it| met.insert(raw.constraint_id(it))) {
+                    ties.push(raw.constraint_id(con));
+                    stack.extend(solver.terms(con).map(|it| place_of(layout, it)));
+                }
+            }
+            for ending in
+                self.endings.get(&place).into_iter().flatten().filter(|it| met.insert(it.constraint.id))
+            {
+                ties.push(ending.constraint.id);
+                stack.extend(ending.terms.iter().cloned());
+                add(ending.gesture, ending.order, Step::Retie(ending.clone()));
+            }
+            for id in ties {
+                self.overdue
+                    .get(&id.with_part(0))
+                    .into_iter()
+                    .for_each(|it| add(*it, [id; 2], Step::Untie(id)));
             }
         }
-        self.spend(upstream.len() + steps.len() * (SOLVE_WORK + upstream.len() / 16)).then_some(steps)
+        steps.values_mut().for_each(|it| it.sort_by_key(|it| it.0));
+        let cloning = if reties(&steps) { layout.shape_count() / 4 } else { 0 };
+        self.spend(cloning + upstream.len() + steps.len() * (SOLVE_WORK + upstream.len() / 16))
+            .then_some(steps)
     }
 
     fn spend(&mut self, work: usize) -> bool {
@@ -153,36 +231,59 @@ impl Sharing {
     }
 }
 
-/// A change to one attribute's wishes.
+/// By gesture. Each comes with its op, and its place among that op's removals.
+type Steps = BTreeMap<Priority, Vec<([Priority; 2], Step)>>;
+
+fn reties(steps: &Steps) -> bool {
+    steps.values().flatten().any(|it| matches!(it.1, Step::Untie(_) | Step::Retie(_)))
+}
+
+/// A change to one attribute's wishes, or to one constraint.
 enum Step {
     /// It does nothing unless the attribute has a certain write.
     Write {
-        attr: Attr,
+        place: Place,
         of: Priority,
         to: (Priority, Value),
     },
     Keep {
-        attr: Attr,
+        place: Place,
         to: Option<Slot>,
     },
+    Untie(Id),
+    Retie(Arc<Ending>),
 }
 
 impl Step {
-    /// Returns what reverses it.
+    /// Returns what reverses it, unless it changes a constraint.
     fn take(self, layout: &mut Layout) -> Option<Self> {
         match self {
-            Self::Write { attr, of, to: (priority, value) } => {
+            Self::Write { place, of, to: (priority, value) } => {
+                let attr = layout.raw().attr_of(place.0, &place.1)?;
                 let (raw, _) = Some(layout.raw().solver().written(attr)).filter(|it| it.1 == of)?;
-                let (back, field) = (layout.raw().typed(attr, raw), layout.raw().place(attr).1.clone());
-                let raw = layout.raw_mut().raw_value(&field, &value);
+                let back = layout.raw().typed(attr, raw);
+                let raw = layout.raw_mut().raw_value(&place.1, &value);
                 layout.raw_mut().set_write(attr, raw, priority);
                 // What is unwritten is stored under another priority.
-                Some(Self::Write { attr, of: layout.raw().solver().written(attr).1, to: (of, back) })
+                Some(Self::Write { place, of: layout.raw().solver().written(attr).1, to: (of, back) })
             }
-            Self::Keep { attr, to } => {
+            Self::Keep { place, to } => {
+                let attr = layout.raw().attr_of(place.0, &place.1)?;
                 let back = layout.raw().slot(attr);
                 layout.raw_mut().set_slot(attr, to.as_ref());
-                Some(Self::Keep { attr, to: back })
+                Some(Self::Keep { place, to: back })
+            }
+            Self::Untie(id) => {
+                layout.raw_mut().remove(id, None);
+                None
+            }
+            Self::Retie(ending) => {
+                ending.shapes.iter().for_each(|it| layout.raw_mut().merge_shape(it));
+                layout.raw_mut().insert_constraint(&ending.constraint);
+                for (place, to) in ending.terms.iter().cloned().zip(ending.slots.iter().cloned()) {
+                    Self::Keep { place, to }.take(layout);
+                }
+                None
             }
         }
     }

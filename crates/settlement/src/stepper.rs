@@ -167,7 +167,12 @@ impl Stepper<'_, '_> {
             self.changes.touched.extend(own.iter().chain(carried).map(place));
         }
         if let Some((con, own)) = con.zip(own.as_ref()) {
-            self.changes.sharing.divide(self.layout, con, [priority, version], Some(own) == carried);
+            self.changes.sharing.divide(
+                (self.layout, self.deferred),
+                con,
+                [priority, version],
+                Some(own) == carried,
+            );
             let (solver, freed, wish) = (self.layout.raw().solver(), place(own), own.above.resolve(edit));
             let terms = solver.terms(con).take(solver.adjustable(con)).map(|it| place_of(self.layout, it));
             let inputs = terms.filter(|it| *it != freed).collect();

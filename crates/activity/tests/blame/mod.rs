@@ -174,9 +174,7 @@ fn sharing_one_keep_with_a_shapes_first_value_leaves_the_next_keep_right() {
     assert_eq!(["B", "S1"].map(x), [180_000, 30_000].map(|it| Some(Value::Number(it))));
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "one is named for all of it")]
 fn so_do_two_offline_ties() {
     let mut yard = two_boxes();
     yard.play(1, r#"{"op":"create","shape":"P","kind":"box","x":5,"w":130}"#);
@@ -236,6 +234,78 @@ fn offline_gestures_are_named_for_what_they_did_whatever_has_been_untied_meanwhi
             let due: [_; 5] = std::array::from_fn(|at| after[at] - before[at]);
             assert_eq!(shapes.map(|it| yard.distance(change, it)), due, "seed {seed}, {change}");
         }
+    }
+}
+
+/// A laptop writes, ties, unties and deletes upstream of `c`, which is removed meanwhile.
+#[test]
+fn so_they_are_if_they_tie_untie_and_delete() {
+    let shapes = ["B", "A", "P0", "P1", "P2", "P3"];
+    let xs = |layout: &Layout| {
+        shapes.map(|it| {
+            if let Some(Value::Number(x)) = layout.get(&format!("{it}.x")) { Some(x / 1_000) } else { None }
+        })
+    };
+    for seed in seeds(300) {
+        let (mut random, mut yard) = (ChaCha8Rng::seed_from_u64(seed), two_boxes());
+        let any = |random: &mut ChaCha8Rng, kinds| {
+            let ([a, b], field) =
+                ([0; 2].map(|_| shapes[random.random_range(1..6)]), ["x", "w"].choose(random).unwrap());
+            let (tie, number) = (random.random_range(0..5), random.random_range(1..1_000));
+            let json = match random.random_range(0..kinds) {
+                0..4 => {
+                    format!(r#""define","constraint":"t{tie}","eq":"{a}.{field} = {b}.{field} + {number}""#)
+                }
+                4..7 => format!(r#""set","values":{{"{a}.{field}":{number}}}"#),
+                7..10 => format!(r#""remove","constraint":"t{tie}""#),
+                _ => format!(r#""delete","shape":"P{}""#, tie % 4),
+            };
+            parse_edit(&format!(r#"{{"op":{json}}}"#)).unwrap()
+        };
+        for at in 0..4 {
+            yard.play(1, &format!(r#"{{"op":"create","shape":"P{at}","kind":"box","x":{at}}}"#));
+        }
+        (0..4).for_each(|_| _ = yard.edit(1, &any(&mut random, 4)));
+        yard.cut();
+        let (mut laptop, mut edits, mut truth) = (yard.live.clone(), Vec::new(), Vec::new());
+        for _ in 0..10 {
+            let before = xs(&laptop);
+            let Ok(made) = laptop.author(Writer::from_random(9), yard.tick(), &any(&mut random, 11)) else {
+                continue;
+            };
+            truth.push((ChangeId(made.edit.priority()), xs(&laptop)[0].unwrap() - before[0].unwrap()));
+            edits.push(made.edit);
+        }
+        yard.play(1, REMOVE);
+        edits.into_iter().for_each(|edit| yard.take(edit));
+        yard.cut();
+        assert_eq!(xs(&yard.live), xs(&laptop));
+        assert_eq!(
+            Vec::from_iter(truth.iter().map(|it| (it.0, yard.distance(it.0, "B")))),
+            truth,
+            "seed {seed}"
+        );
+    }
+}
+
+#[test]
+fn an_offline_removal_or_deletion_is_named_for_the_ripple_that_it_stops() {
+    for ending in [r#"{"op":"remove","constraint":"p"}"#, r#"{"op":"delete","shape":"Q"}"#] {
+        let mut yard = two_boxes();
+        yard.play(1, r#"{"op":"create","shape":"P","kind":"box"}"#);
+        yard.play(1, r#"{"op":"create","shape":"Q","kind":"box"}"#);
+        yard.play(1, r#"{"op":"define","constraint":"q","eq":"Q.x = P.x"}"#);
+        yard.play(1, r#"{"op":"define","constraint":"p","eq":"A.x = Q.x"}"#);
+        let mut laptop = yard.live.clone();
+        let edits = [ending, r#"{"op":"set","values":{"A.w":130}}"#].map(|it| {
+            laptop.author(Writer::from_random(9), yard.tick(), &parse_edit(it).unwrap()).unwrap().edit
+        });
+        yard.play(1, r#"{"op":"set","values":{"P.x":7}}"#);
+        yard.play(1, REMOVE);
+        let changes = edits.each_ref().map(|it| ChangeId(it.priority()));
+        edits.into_iter().for_each(|edit| yard.take(edit));
+        yard.cut();
+        assert_eq!(changes.map(|it| yard.distance(it, "B")), [-7, 30], "{ending}");
     }
 }
 

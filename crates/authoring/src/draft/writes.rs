@@ -231,7 +231,10 @@ impl Draft<'_> {
             return Err(Refusal::new(Reason::Unknown, message));
         }
         if *value == Value::Absent && Field::standard(raw.kind(shape)).contains(&field) {
-            let message = format!("{} is a standard attribute, and cannot be taken away", attribute_name(shape_name, name));
+            let message = format!(
+                "{} is a standard attribute, and cannot be taken away",
+                attribute_name(shape_name, name)
+            );
             return Err(Refusal::new(Reason::Malformed, message));
         }
         check_value(shape_name, &field, value)?;

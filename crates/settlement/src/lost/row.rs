@@ -177,12 +177,10 @@ impl Entry {
     /// open, and is left out when the inbox is read.
     pub fn is_moot(&self, layout: &Layout) -> bool {
         match &self.work {
-            Work::Write { shape, field, value } => {
-                layout.shape_by(shape.handle).is_some_and(|it| {
-                    reading::shows(layout, it.id(), field, value)
-                        || *value == Value::Absent && it.attribute(field.name()).is_none()
-                })
-            }
+            Work::Write { shape, field, value } => layout.shape_by(shape.handle).is_some_and(|it| {
+                reading::shows(layout, it.id(), field, value)
+                    || *value == Value::Absent && it.attribute(field.name()).is_none()
+            }),
             Work::Renamed { thing, to, .. } => {
                 reading::ids_of(layout, *thing, self.id).is_none_or(|(_, shown)| shown != *to)
             }
