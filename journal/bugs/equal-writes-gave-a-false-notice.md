@@ -46,3 +46,41 @@ An undo or a take-back says nothing, since its author means only their own write
 which only the whole test run showed. An edit that writes the same attributes as its copy's last, within 100 ms and with no `sync` between, now says nothing either. Letting a definition end such a streak still failed the test at 0.3 Mbit/s.
 
 **Still open,** each with a test that is expected to fail. Somebody who had both writes, but not yet their ruling, causes the notice: that is a second or two, or as long as a site is cut off. And so does a group that was brought to one place from two ends.
+
+## What is left, and why
+
+We went through the three cases that were left. In each, the settled layout does not show the earlier write and no edit has named it, since it was a source on nobody's copy. So each notice is what the plain rule gives, and what it says of the value is true. It is needless only if the author had that write.
+
+**A colleague who goes on rewriting the value** was two cases.
+A script that rewrote one value every 50 ms for seconds was in a streak, and so did not say which rulings it had when it at last changed it. That was a fault, and a streak now ends at a step that changes a value which has stood for over 100 ms. That goes by each attribute, since one may rest while another moves.
+A drag has seen only what was there when it began, so a write from meanwhile is lost to its next step whether it is equal or not. That notice is right, and has a test.
+
+**For the other two,** we gave the model of the plain rule values from 1 to 3, so that equal writes are common: three people, six attributes, 14 edits and 20,000 runs. A notice is *needless* if some author had the write and saw its value go by their own edit. A loss is *silent* if nobody did, no edit named it, and it is not told.
+
+| a write is also given up by an edit that | told | needless | silent |
+|---|--:|--:|--:|
+| (the plain rule) | 36,315 | 1,153 | 0 |
+| names a later equal write of its attribute | 34,681 | 612 | 1,093 |
+| the same, if a third person made that | 35,914 | 922 | 170 |
+| the same, if its author had both | 35,765 | 631 | 28 |
+| had it and names any later write, if its value goes there in the settled order | 34,994 | 420 | 588 |
+| had every earlier edit, if its value goes there | 35,956 | 794 | 0 |
+| had it, and saw its value go | 35,162 | 0 | 0 |
+
+The fourth row is what we have, where a ruling proves that the author had both. In its 28 the value stayed on the author's screen, as when it is written again. The plain rule gives the later write up in just that way.
+
+Two pairs of runs show why the first five rows cannot be mended. In each pair every edit is the same, and the earlier writer must be told in one run alone.
+
+| | nobody need be told | Ana must be |
+|---|---|---|
+| Ana and Ben write `A.x = 1`. Before any ruling, Cy writes 2 | Cy had both | Cy had only Ben's |
+| B is tied to A. Ana writes `A.x = 1`, Ben `B.x = 51`, and both are settled. Dan removes the tie and makes it again. Cy moves B | Cy had neither of Dan's edits, and saw A go | Cy had only the removal, and saw A stay |
+
+`an_edit_is_the_same_whether_or_not_its_author_had_the_earlier_one_unsettled` shows the first on the product's bytes. So no function of today's edits ends either case without a silent loss.
+
+**That is not to say that nothing could do better.** The last two rows are sound, and need edits to say more:
+
+- The last needs copies to know covered writes. For one attribute, that is a comparison in every merged write, and state that a snapshot does not have. For a group, it is a walk of the whole group at each take-over, and a name for every shape of the last move.
+- The one before needs proof that the author had every earlier edit near the write. A ruling gives that for a group that has been quiet since, so it could spare the usual case of a group, though not the first case. It needs a record of when each group last changed, and a solve at the edit, and an overdue edit can overturn it. It removes under a third of the needless notices even with perfect proof.
+
+Neither was built. Both put work on every edit to spare one click, after two people have chosen the same micrometre unaware of each other.

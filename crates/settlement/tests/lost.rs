@@ -358,6 +358,20 @@ fn it_is_lost_beside_the_later_one_to_an_edit_that_had_neither() {
     assert_eq!(told, ["Ana's A.x 1 to Cy", "Ben's A.x 1 to Cy"]);
 }
 
+/// So no rule over edits can spare Ana the notice in the first case, and tell her in the second.
+#[test]
+fn an_edit_is_the_same_whether_or_not_its_author_had_the_earlier_one_unsettled() {
+    let [with, without] = [0, 1].map(|unseen| {
+        let mut office = Office::with(&[]);
+        for edit in &[ANA, BEN].map(|who| office.edit(who, "A.x 1"))[unseen..] {
+            office.people[CY].layout.apply(edit);
+        }
+        office.people[CY].layout.solve();
+        office.edit(CY, "A.x 2").encode()
+    });
+    assert_eq!(with, without);
+}
+
 /// A known issue.
 #[test]
 #[should_panic(expected = "a false notice")]
@@ -522,6 +536,17 @@ fn a_drag_has_not_seen_what_came_after_it_began() {
         office.settle();
     }
     assert_eq!(office.told(), ["Ana's A.x 100 to Ben"]);
+}
+
+#[test]
+fn so_an_equal_write_from_meanwhile_is_lost_to_its_next_step_as_any_other_is() {
+    let mut office = Office::with(&[]);
+    office.people[BEN].sight = Some(office.people[BEN].layout.sight());
+    for (who, words) in [(BEN, "A.x 5"), (ANA, "A.x 5"), (BEN, "A.x 9")] {
+        office.edit(who, words);
+        office.settle();
+    }
+    assert_eq!(office.told(), ["Ana's A.x 5 to Ben"]);
 }
 
 #[test]
