@@ -75,3 +75,12 @@ Two gaps remain while a cluster is at level 7:
 
 - **A branch's view does not know the level.** So a step can change an attribute's type. A program of 0.5.0 cannot lay that step, and shows the branch without it. One of 0.6.0 cannot publish it until the level is raised. A copy's step could have `hypot` too, which is now refused. Since then a copy lays its view at the level that it knows, and afresh when that rises.
 - **Servers must agree on a release's count of problems.** 0.6.0 lists more kinds, so such a layout's release is refused as `mismatch` while any server runs 0.5.0. The last upgrade had the same fault. Leaving the count out of what is compared would end it from the next one on.
+
+## The inbox rule, afterwards
+
+| it accepted either answer for | now |
+|---|---|
+| An equal write that was displaced | It must not be told if it fell to the very edit that alone named or replaced the later write, with the earlier one's ruling. Where several edits touch the later write, the answer depends on which cut brought each, and either still passes |
+| A mending's rejected tie, or an id that a mending gave | A tie may be hidden only if a freeze kept it out, and either a shape that came with it is not the frozen one or those shapes are tied anyway. A renaming may be only if both things are of the same lines |
+| A name in a moved edit that had a verdict | The same as before. The product's answer depends on when the twin came, which is a known issue with its own test |
+| A line that level 7 began | The same as before. What level 7 recorded depends on the order of arrival, and cannot change. An exact rule would be a second copy of that code |

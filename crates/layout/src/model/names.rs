@@ -4,7 +4,7 @@ use std::cell::OnceCell;
 use std::collections::BTreeSet;
 
 use super::{Model, Twins, play, word_on};
-use crate::{Edit, Id, Layout, Op, Priority, Ruling, WrittenBy};
+use crate::{Edit, Field, Id, Layout, Op, Priority, Ruling, Value, WrittenBy};
 
 /// Some writes, each with the start of an edit that names it and after which it is still a source. Twins' edits share a priority.
 type Idle = BTreeSet<(Priority, Priority)>;
@@ -71,14 +71,7 @@ impl<'a> Names<'a> {
     /// Whether an edit whose author had a write's ruling names or replaces a later write of that attribute and value. It
     /// gives up both, unless an edit that had less has given up the later one first.
     pub fn is_displaced_echo(&self, moved: &[Edit], write: Priority, ruling: u64) -> bool {
-        let writes = || {
-            self.edits.iter().chain(moved).flat_map(Edit::parts).filter_map(|(at, op)| match op {
-                Op::Write { shape, field, value } => {
-                    Some((at, (shape.resolve(at.with_part(0)), field), value))
-                }
-                _ => None,
-            })
-        };
+        let writes = || writes_in(self.edits.iter().chain(moved));
         let Some((_, place, value)) = writes().find(|it| it.0 == write) else { return false };
         let later = Vec::from_iter(writes().filter(|it| it.1 == place && it.0 > write));
         self.edits.iter().chain(moved).filter(|it| it.rulings_had() >= Some(ruling)).any(|edit| {
@@ -89,6 +82,35 @@ impl<'a> Names<'a> {
                     || edit.named().any(|run| run.contains(&at))
             })
         })
+    }
+
+    /// Whether a write that has fallen to `winner` must have been given up by that very edit: its author had the write's ruling,
+    /// and it is the only one to name or replace an equal write that was settled by then. `ruling_of` gives an op's.
+    pub fn must_go_with_its_equal(
+        &self,
+        write: Priority,
+        winner: Priority,
+        ruling_of: impl Fn(Id) -> u64,
+    ) -> bool {
+        let Some(edit) = self.edits.iter().find(|it| it.span().contains(&winner)) else { return false };
+        let Some((_, place, value)) = writes_in(self.edits.iter()).find(|it| it.0 == write) else {
+            return false;
+        };
+        let later = Vec::from_iter(writes_in(self.edits.iter()).filter(|it| it.1 == place && it.0 > write));
+        let is_alone = |at: Priority| {
+            let is_watched = self.edits.iter().any(|it| it.span().contains(&at) && it.has_names());
+            let is_replaced =
+                at.writer() == edit.writer && later.iter().any(|it| edit.span().contains(&it.0));
+            is_watched
+                && (is_replaced || self.of(at).next().is_some())
+                && self.of(at).all(|it| it == edit)
+                && later.iter().all(|it| it.0 == at || edit.span().contains(&it.0))
+        };
+        let is_settled = |at: Priority| at < edit.priority() && ruling_of(at) <= ruling_of(winner);
+        edit.rulings_had() >= Some(ruling_of(write))
+            && !self.is_void(edit)
+            && self.of(write).next().is_none()
+            && later.iter().any(|it| it.2 == value && is_settled(it.0) && is_alone(it.0))
     }
 
     fn spares(&self, edit: &Edit, work: Id) -> bool {
@@ -103,6 +125,15 @@ impl<'a> Names<'a> {
         };
         edit.definitions().any(is_rejected) && !edit.parts().any(displaces)
     }
+}
+
+fn writes_in<'a>(
+    edits: impl Iterator<Item = &'a Edit>,
+) -> impl Iterator<Item = (Priority, (Id, &'a Field), &'a Value)> {
+    edits.flat_map(Edit::parts).filter_map(|(at, op)| match op {
+        Op::Write { shape, field, value } => Some((at, (shape.resolve(at.with_part(0)), field), value)),
+        _ => None,
+    })
 }
 
 fn idle_names(edits: &[Edit], rulings: &[Ruling]) -> Idle {

@@ -195,7 +195,11 @@ impl Yard {
         };
         let is_given_up = |key: &Key, id| match told.contains_key(key) {
             is_told if names.is_in_doubt(&twins, id) => !is_told,
-            true => names.gives_up(id) && !names.was_spared(id),
+            true => {
+                let winner = told[key].entry.winner.filter(|&it| !is_forged(it) && told[key].entry.sure);
+                names.gives_up(id) && !names.was_spared(id)
+                    || winner.is_some_and(|it| names.must_go_with_its_equal(id, it, ruling_of))
+            }
             false => names.gives_up(id) || names.is_displaced_echo(&twins, id, ruling_of(id)),
         };
         due.keys.retain(|key| !matches!(*key, Key::Work(id) if is_given_up(key, id)));

@@ -9,7 +9,7 @@ use loft_layout::model::{Losses, Names, losses};
 use loft_layout::{Edit, Id, Layout, Op, Writer, WrittenBy};
 use loft_record::{Inbox, OpenEntry, Record, Side};
 use loft_settlement::Library;
-use loft_settlement::lost::{Closing, Entry, Key, Work};
+use loft_settlement::lost::{Closing, Entry, Key, Work, holder};
 use loft_wire::{Author, Level, Reading, Whose};
 
 use super::claims::Placed;
@@ -171,7 +171,8 @@ pub fn follow_the_rule(
     }
     let twice = entries.iter().filter(|it| {
         !it.shows(at_rest)
-            && (is_made_twice_by_mending(&edits, &it.entry) || is_in_force_after_all(at_rest, &it.entry))
+            && (is_made_twice_by_mending(&edits, at_rest, &it.entry)
+                || is_in_force_after_all(at_rest, &it.entry))
     });
     let twice = BTreeSet::from_iter(twice.map(|it| it.entry.key()));
     let shown =
@@ -188,7 +189,10 @@ pub fn follow_the_rule(
     let names = Names::new(&placed.edits, &rulings, cuts.collect());
     let is_given_up = |id: Id| {
         if [&losers, &winners].iter().any(|it| it.contains(&Key::Work(id))) {
-            return names.gives_up(id) && !names.was_spared(id) && !names.is_in_doubt(&placed.moved, id);
+            let winners = shown.iter().filter(|it| it.entry.id == id).filter_map(|it| it.entry.winner);
+            let mut winners = winners.filter(|&it| is_one_edits(&Key::Work(it)));
+            return names.gives_up(id) && !names.was_spared(id) && !names.is_in_doubt(&placed.moved, id)
+                || winners.any(|it| names.must_go_with_its_equal(id, it, |op| ruling_of(history, op)));
         }
         // Level 7 counted the names of an edit that had to move, whatever its verdicts.
         let names_it =
@@ -223,7 +227,7 @@ pub fn follow_the_rule(
     let untold = Vec::from_iter(due.difference(&losers).filter(|it| !twice.contains(it)));
     ensure!(untold.is_empty(), Check::Inbox, "no inbox has {untold:?}");
 
-    for OpenEntry { side, entry, grave } in shown {
+    for OpenEntry { side, entry, grave } in &shown {
         let (key, winner) =
             (entry.key(), entry.shape().and(entry.winner).filter(|it| it.writer() != entry.loser()));
         let is_unknowable = !lost.contains(&key)
@@ -294,14 +298,31 @@ fn began_at_level_7(history: &History, origin: Id) -> bool {
     cut_at_level_7(history).flat_map(Edit::returned_shapes).any(|(_, shape)| shape.origin == origin)
 }
 
-/// Whether an entry may be left out, if a freeze has its thing back: it is a mending's tie, or about an id that a mending gave too.
-fn is_made_twice_by_mending(edits: &[&Edit], entry: &loft_settlement::lost::Entry) -> bool {
+/// Whether an entry is only for a second making of what a freeze has back. That is a mending's tie which a freeze kept out, if
+/// a shape that came with it is not the frozen one or the same shapes are tied anyway. Or it is a thing that lost its id to
+/// another of the same lines, if a mending made either.
+fn is_made_twice_by_mending(edits: &[&Edit], at_rest: &Layout, entry: &Entry) -> bool {
     let mends = |op: &Op| matches!(op, Op::Freeze(it) if it.subject() == loft_layout::Subject::Mending);
-    let mut mendings = edits.iter().filter(|it| it.ops.iter().any(mends));
+    let mending_of = |id: Id| edits.iter().find(|it| it.span().contains(&id) && it.ops.iter().any(mends));
+    let lines_of = |id: Id| {
+        let tied = at_rest.constraint_with(id).into_iter().flat_map(|it| it.shapes());
+        let checked = at_rest.check_with(id).into_iter().flat_map(|it| it.shapes());
+        BTreeSet::from_iter(
+            at_rest.shape_with(id).into_iter().chain(tied).chain(checked).map(|it| it.origin()),
+        )
+    };
     match &entry.work {
-        Work::Rejected { .. } => mendings.any(|it| it.span().contains(&entry.id)),
-        Work::Renamed { from, .. } => mendings.flat_map(|it| &it.ops).any(|op| {
-            matches!(op, Op::Create { name, .. } | Op::Define { name, .. } | Op::Check { name, .. } if **name == **from)
+        Work::Rejected { rejection, piece } => mending_of(entry.id).is_some_and(|mending| {
+            let shapes = || piece.shapes().iter().map(|it| it.1);
+            let is_spare =
+                |id| mending.span().contains(&id) && at_rest.shape_with(id).is_none_or(|it| !it.is_frozen());
+            let lines = BTreeSet::from_iter(shapes().map(|it| it.origin));
+            let mut ties = at_rest.constraints().map(|it| it.id()).chain(at_rest.checks().map(|it| it.id()));
+            rejection.freeze.is_some()
+                && (shapes().any(|it| is_spare(it.shape)) || ties.any(|it| lines_of(it) == lines))
+        }),
+        Work::Renamed { thing, from, .. } => holder(at_rest, *thing, from).is_some_and(|holder| {
+            lines_of(holder) == lines_of(entry.id) && mending_of(holder).or(mending_of(entry.id)).is_some()
         }),
         _ => false,
     }
