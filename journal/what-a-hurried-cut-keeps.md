@@ -23,4 +23,4 @@ Level 7 has no place for the time, so there no cut is hurried, and a `sync` wait
 
 **Left.** An edit that takes longer than the grace period to reach any server is overdue under any rule, and needs a reach.
 
-**Tests.** `a_cut_that_a_sync_has_asked_for_keeps_the_past_that_an_edit_on_its_way_needs`, and the two after it.
+**Tests.** `a_cut_that_a_sync_has_asked_for_keeps_the_past_that_an_edit_on_its_way_needs`, and the three after it.

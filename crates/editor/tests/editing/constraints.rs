@@ -201,3 +201,18 @@ fn a_name_in_another_script_is_refused_with_a_hint_to_quote_it() {
         assert!(desk.define(&format!("A.'{name}' := A.w")), "{}", desk.problem());
     }
 }
+
+#[test]
+fn a_copy_of_a_frozen_block_has_the_formula_that_a_pending_mending_brings_back() {
+    let mut ana = Desk::boxes(&[(200, 0), (500, 0)], &["B.w := A.x"]);
+    let mut ben = ana.colleague();
+    ben.edit(json!({"op": "delete", "shape": "A"}));
+    ana.edit(json!({"op": "freeze", "freeze": "F", "shapes": ["A", "B"]}));
+    ana.judge();
+    ana.receive(&ben.host.edits);
+    ana.edit(json!({"op": "mend", "freeze": "F"}));
+    ana.select(&["A", "B"]);
+    let text = ana.run("copy");
+    ana.call("paste", json!({"text": text, "at": [5000, 5000]}));
+    assert_eq!(ana.equations().len(), 2);
+}

@@ -165,6 +165,23 @@ fn below_the_level_for_that_it_waits_for_the_edit() {
 }
 
 #[test]
+fn the_steps_before_that_edits_batch_keep_it_too() {
+    let mut cluster = Cluster::tuned(3, 1, no_past);
+    cluster.raise();
+    let (west, east) = crate::arbiter::link(&mut cluster, 0, 2);
+    let ann = open(&mut cluster, 0, ANN);
+    cluster.copies[east].connection = None;
+    cluster.edit(east, remove("ab"));
+    cluster.run(SECOND / 100);
+    cluster.save(west, set("A.x", 1_000));
+    cluster.sync(ann);
+    (1..=5).for_each(|step| cluster.save(west, set("C.x", step)));
+    cluster.connect(east, 2);
+    cluster.assert_agreed(&[east, west]);
+    assert_eq!((cluster.copies[west].get("B.x"), cluster.status(0).overdue), (Some(0), 1));
+}
+
+#[test]
 fn that_past_is_dropped_once_no_edit_can_be_on_its_way() {
     let mut cluster = Cluster::tuned(3, 1, no_past);
     cluster.raise();
