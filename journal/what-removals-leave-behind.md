@@ -30,30 +30,39 @@ If each of 400 people has one such run a day, that is 100,000 a year. An edit's 
 
 **A second fault.** The mending of a fork replaced a server's layout by one that was rebuilt from the trailing copy, which has no such list. So any fork emptied it. It is now carried over. Test: `a_mended_layout_still_knows_what_has_been_removed`.
 
-## The journal's last edits: narrowed, and open
+## The journal's last edits
 
-The same rule ends the case of over 4,096 writers. Two cases stay, in which the row that would help has given way to a later one of its writer:
+The same rule ends the case of over 4,096 writers. But two cases stayed, in which the row that would help had given way to a later one of its writer:
 
 - The unstored edits made something, and that has been removed too.
-- The journal's edit only wrote to a shape, which has been deleted, and so has something that its maker made later.
-
-The edit is then handed back as `unconfirmed`, which is the safe side: nothing is lost or made twice unless somebody publishes its branch. A fix exists, and none is cheap.
+- The journal's edit only wrote to a shape, which has been deleted, and so has something that its maker made later. This had not been listed, and is the likelier: a tab that is closed during a drag.
 
 **Why the tab cannot decide alone.** Take a run that stores edit 5, sends 5 and 6, and crashes. Take another that stores 5 and crashes before it leaves, while a clone saves another 5 and 6. Once all that they made is gone, the journal and the servers' state differ only in the print of 6, which neither journal has.
 So either no edit may get ahead of the journal, or the servers must keep something about 5.
 
-| option | against it |
+| option | outcome |
 |---|---|
 | Store every edit before it is sent | [A flush on each drag's path](from-hand-to-screen.md), and a browser whose storage hangs stops saving. Sending after a timeout brings the fault back |
 | The same, only for edits that make something | The hang again, and it leaves the second case. Each step of a drag on a branch makes a post |
-| Take a new writer whenever the journal is behind | That is a new connection at each step of a drag |
+| Take a new writer whenever the journal is behind | That is a new connection during each drag |
 | Call an edit saved if it was sent on a live connection | A clone believes its connection live. That trades a needless question for a false `saved` |
 | Take a shape for deleted if something later of its maker's was | An unmended fork looks the same, so a clone's write could be dropped untold |
-| Each edit carries the prints of the two edits that the journal may end with | Exact. About 6 bytes on each step of a drag, which do not pack |
-| An edit says that the journal may end with the one before it, and layouts keep each writer's last two such | Exact. 32 bytes in every snapshot for every run of a tab, for good |
-| The same, kept in the servers' table of writers and told with `Reached` | Exact, and costs copies nothing. It is the one to build. It changes the ledger's stored form, a relay's tally and a step of every edit at each server, at a new level |
+| Each edit carries the prints of the edits that the journal may end with | Exact. About 6 bytes on each step of a drag |
+| An edit says that the journal may end with the one before it, and layouts keep two such for each writer | Exact. 32 bytes in every snapshot for every run of a tab, for good |
+| **The same, kept in the servers' table of writers** | Chosen. It alone was built |
 
-Two are enough, since a store takes all that is unstored, and the next begins only when it has ended.
+**How it works.** A store takes all that is unstored, and the next begins only when it has ended. So at any moment the journal on disk ends with one of two edits: the end of the last store that succeeded, or of the one under way.
+The edit after such an end names a slot, 0 or 1, in two spare bits above its writer. Whoever counts that edit has the print of the one before it at hand, and puts half of it in that slot of the writer's `Last`. That reaches the next run in `Reached`, and an edit that is proved saved vouches for all before it.
+A slot only ever holds the print of an edit that has been saved, so a clone cannot mislead it, short of a collision in 32 bits.
+
+The slots lie above the number in one varint, as the print lies above the time. So a row without any is level 7's byte for byte, and ledgers, patches, relays and stored copies needed no new form. Only the mark waits for level 8.
+
+**Wrong guesses.** I first wrote this off as too large, since I expected a new table in the ledger, a message for relays and a decoding of each edit. The two spare places made it about 100 lines.
+The first build had one bit, and kept the last two ends. But a browser reports a failed write as done, so that edits go on, and two failures pushed out the end that was on disk. The copy now hears of a failure, and picks the slot.
+
+**The cost.** A marked edit has the same length or one byte more. A drag stores four times a second, so about that many of its steps are marked. A row of the table of writers has 8 more bytes in memory, and a tab's row about 17 more when stored. No times were measured.
+
+**What it leaves alone.** An old *copy* of a journal can be any distance behind, as can a second tab's that read the first one's entries while that ran. Those go by the list of removals, [as before](bugs/saved-because-it-changed-nothing.md), and so does everything at level 7.
 
 **Tests.** `so_does_what_one_side_has_deleted_of_a_writer_that_only_it_has_retired` and `an_edit_is_found_saved_however_much_has_been_removed_since` now go to 30,000 writers.
-`so_it_is_if_the_edits_that_were_not_stored_made_and_removed_something_too` and `a_write_stays_superseded_however_much_its_shapes_maker_has_made_and_removed_since` are expected to fail.
+`wherever_a_drag_crashes_and_however_its_storage_lags_or_fails_no_saved_step_is_handed_back` tries 500 histories, `a_clones_journal_vouches_for_no_edit_of_ones_own` is its converse, and `servers_and_relays_vouch_for_the_end_of_a_journal_that_they_are_ahead_of` runs real nodes.

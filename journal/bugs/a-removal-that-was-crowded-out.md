@@ -14,4 +14,4 @@
 
 **What stays.** More writers than that still crowd it out, and so does a later making by the same tab that was never stored and has been removed too.
 An exact rule is to send no unstored edit while the journal holds a making. It was not built: a browser whose storage hangs would then stop saving, which is worse than an edit that is called unconfirmed.
-The bound on writers [has since gone](../what-removals-leave-behind.md).
+Both [have since been fixed](../what-removals-leave-behind.md).

@@ -194,7 +194,11 @@ impl LocalCopy {
             authored.state_rulings(self.vector.rulings);
         }
         self.layout.keep_in_reserve(authored.state_in_full());
-        let edit = Bytes::from(authored.edit.encode());
+        let may_get_ahead = self.config.send_unstored && self.level >= loft_wire::Level::JOURNAL_ENDS;
+        let edit = Bytes::from(match may_get_ahead.then(|| self.outbox.take_journal_slot()).flatten() {
+            Some(slot) => authored.edit.encode_after_journal(slot),
+            None => authored.edit.encode(),
+        });
         let ticket = self.outbox.push(&authored.edit, edit.clone());
         self.own.await_verdicts(&authored.edit, self.syncs.last_id());
         self.note_own(&authored.edit, ticket);
@@ -300,7 +304,12 @@ impl LocalCopy {
 
     /// The last [`Action::Store`] is durable.
     pub fn handle_stored(&mut self) {
-        self.events.extend(self.outbox.stored().map(|ticket| Event::Stored { ticket }));
+        self.events.extend(self.outbox.stored(true).map(|ticket| Event::Stored { ticket }));
+    }
+
+    /// It has failed, and the driver will make up for that with the next. The copy goes on without it.
+    pub fn handle_not_stored(&mut self) {
+        self.events.extend(self.outbox.stored(false).map(|ticket| Event::Stored { ticket }));
     }
 
     /// Merges all that is queued, solves once, and works out what to send. Call it after any input.

@@ -5,7 +5,8 @@
 //! which those are. Each edit's fate is known by itself, and they leave the queue in order.
 //!
 //! A copy that [sends unstored edits](crate::Config::send_unstored) never stores one that is saved first. Its journal
-//! may then skip edits, but only saved ones, which the next record needs.
+//! may then skip edits, but only saved ones, which the next record needs. The servers may also be ahead of it, so an edit says
+//! if the journal may end with the one before, and nodes keep the prints of two such.
 //!
 //! An unconfirmed edit stays in the journal as long as any that may name what it makes. A later run that had only
 //! those would take them as saved, though they did nothing.
@@ -134,6 +135,18 @@ pub(crate) struct Outbox {
     /// have left it, so that a later run would put them on trial too.
     taken_up: Option<(u64, Vector)>,
     journal: Option<Journal>,
+    ends: Ends,
+}
+
+/// What nodes have been told of the edits that the journal may end with.
+#[derive(Clone, Debug, Default)]
+struct Ends {
+    /// The last edit that this run has made, and the last that a change has made durable.
+    made_ticket: u64,
+    durable_ticket: u64,
+    /// The last that they were told of, and its slot.
+    told_ticket: u64,
+    slot: usize,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -159,7 +172,8 @@ impl Outbox {
     }
 
     pub(crate) fn push(&mut self, edit: &Edit, bytes: Bytes) -> u64 {
-        self.queue(Unsaved::new(edit, bytes))
+        self.ends.made_ticket = self.queue(Unsaved::new(edit, bytes));
+        self.ends.made_ticket
     }
 
     fn queue(&mut self, edit: Unsaved) -> u64 {
@@ -240,6 +254,17 @@ impl Outbox {
     /// The last edit that does not wait for the journal.
     pub(crate) fn stored_ticket(&self) -> u64 {
         self.journal.as_ref().map_or(self.last_ticket, |journal| journal.stored_ticket)
+    }
+
+    /// If the journal may come to end with the last edit made: where nodes are to keep that one's print. The other slot has
+    /// the end that is durable. No third is needed, since each change takes all that is unstored, and waits for the one before.
+    pub(crate) fn take_journal_slot(&mut self) -> Option<usize> {
+        let (journal, ends) = (self.journal.as_ref()?, &mut self.ends);
+        (journal.storing.unwrap_or(journal.stored_ticket) >= ends.made_ticket).then(|| {
+            ends.slot ^= usize::from(ends.durable_ticket >= ends.told_ticket);
+            ends.told_ticket = ends.made_ticket;
+            ends.slot
+        })
     }
 
     /// The writers of the unsaved edits, oldest first.
@@ -390,9 +415,10 @@ impl Outbox {
         Record { needs, edits: edits.cloned().collect() }
     }
 
-    /// The change is durable. Returns the last ticket in the journal, if that has risen.
-    pub(crate) fn stored(&mut self) -> Option<u64> {
+    /// The change has ended. Returns the last ticket in the journal, if that has risen.
+    pub(crate) fn stored(&mut self, is_durable: bool) -> Option<u64> {
         let journal = self.journal.as_mut()?;
+        self.ends.durable_ticket = journal.storing.filter(|_| is_durable).unwrap_or(self.ends.durable_ticket);
         let ticket = journal.storing.take().filter(|&ticket| ticket > journal.stored_ticket)?;
         journal.stored_ticket = ticket;
         Some(ticket)

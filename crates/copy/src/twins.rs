@@ -5,7 +5,7 @@
 //!
 //! | evidence | they are |
 //! |---|---|
-//! | the layout shows the edit or a later one, or the servers' last edit of that writer has the print of one of those | saved, but after a sync if a twin may be hiding it |
+//! | the layout shows the edit or a later one, or the servers have the print of one of those, as that writer's last or as its journal's end | saved, but after a sync if a twin may be hiding it |
 //! | the journal skips a later one, which its run had been told was saved | saved |
 //! | a sign of a twin: an edit that the layout lacks or the feed has displaced, a deposit that has left no trace, or a last edit that does not fit | unconfirmed after a sync, with all later ones of that writer |
 //! | a stored copy has the number and time of the last, and no print | open, until a node is asked |
@@ -72,7 +72,7 @@ impl LocalCopy {
         }
         for (writer, last) in &mut writers {
             let (seq, time_us) = (self.layout.last_seq(*writer), self.layout.last_time(*writer));
-            last.advance(Last { seq, time_us, print: None });
+            last.advance(Last::unprinted(seq, time_us));
         }
         let past_gaps: BTreeSet<_> =
             writers.iter().flat_map(|(it, last)| self.past_a_gap(*it, last.seq)).collect();
@@ -142,7 +142,10 @@ impl LocalCopy {
         // A stored copy may lack a print that a node has.
         let awaits_node = fits && last.print.is_none() && self.connection.is_none();
         let is_last = fits && !awaits_node && (last.print.is_some() || !may_have_twin);
-        let found = traces.iter().rposition(|&trace| trace == Trace::Found).map_or(0, |index| index + 1);
+        let found = match last.has_journal_end(&newest.bytes) {
+            true => covered.len(),
+            false => traces.iter().rposition(|&trace| trace == Trace::Found).map_or(0, |index| index + 1),
+        };
         let last_skipped = self.outbox.last_skipped(writer);
         let skipped = covered.partition_point(|edit| edit.seq < last_skipped);
         let proven = if is_last { covered.len() } else { found };

@@ -25,6 +25,9 @@ const PACK_FROM_OPS: usize = 10;
 /// Comes before [packed](crate::packed) ops. No zlib stream starts with it.
 pub(crate) const PACKED: u8 = 1;
 
+/// An encoded edit's writer has above it 0, or one more than its [journal slot](Edit::encode_after_journal).
+const SLOT_SHIFT: u32 = Priority::MAX_WRITER.count_ones();
+
 /// The latest time that an edit may have, which leaves the clock room to count on.
 pub const LATEST_TIME: u64 = Priority::MAX_TIME - (1 << 48);
 
@@ -259,6 +262,13 @@ pub struct Edit {
     pub ops: Vec<Op>,
 }
 
+fn writer_and_slot(marked: u64) -> (Writer, Option<usize>) {
+    match marked >> SLOT_SHIFT {
+        above @ 1..=2 => (Writer(marked & Priority::MAX_WRITER), Some(above as usize - 1)),
+        _ => (Writer(marked), None),
+    }
+}
+
 /// The number of the first of an edit's ops.
 pub fn start_of(ops: &[Op]) -> usize {
     if let Some(&Op::Start { at }) = ops.first() { at as usize } else { 0 }
@@ -368,19 +378,35 @@ impl Edit {
     fn decode_within(mut bytes: &[u8], bounds: Bounds) -> Result<Self, DecodeError> {
         require(bytes.len() <= MAX_EDIT_BYTES, "the edit is over 512 MiB")?;
         let length = bytes.len();
-        let (writer, seq, time, count) = take(&mut bytes)?;
+        let (marked, seq, time, count) = take(&mut bytes)?;
         let ops = match (count, bytes) {
             (0, [PACKED, ops @ ..]) => crate::packed::unpack(ops, bounds.for_length(length))?,
             (0, [_, ..]) => crate::deflated::inflate(bytes, bounds)?,
             _ => bounds.read_ops(count, bytes)?,
         };
-        let edit = Self { writer, seq, time, ops };
+        let edit = Self { writer: writer_and_slot(marked).0, seq, time, ops };
         edit.validate().map(|()| edit)
     }
 
     /// Reads only the writer, number and time of an encoded edit.
     pub fn heading(bytes: &[u8]) -> Result<(Writer, u64, u64), DecodeError> {
-        Ok(postcard::take_from_bytes(bytes)?.0)
+        let (marked, seq, time) = postcard::take_from_bytes(bytes)?.0;
+        Ok((writer_and_slot(marked).0, seq, time))
+    }
+
+    /// Its bytes, which also say that its writer's journal may end with the edit before it. Nodes then keep that one's print
+    /// in a slot, 0 or 1, for a later run to prove it saved by. It needs level 8.
+    pub fn encode_after_journal(&self, slot: usize) -> Vec<u8> {
+        let bytes = self.encode();
+        let (writer, rest): (u64, _) =
+            postcard::take_from_bytes(&bytes).expect("an edit starts with its writer");
+        let marked = postcard::to_stdvec(&(writer | (slot as u64 + 1) << SLOT_SHIFT));
+        [&marked.expect("a vector takes any bytes"), rest].concat()
+    }
+
+    /// The slot, if an encoded edit says so.
+    pub fn journal_slot(bytes: &[u8]) -> Option<usize> {
+        writer_and_slot(postcard::from_bytes(bytes).ok()?).1
     }
 
     /// Checks all that can be checked without a layout.

@@ -152,7 +152,8 @@ impl Relay {
             if desk.unsaved.has_writer(writer.get()) {
                 own.push(Entry { writer: writer.get(), seq, bytes: bytes.clone() });
             }
-            desk.tally.writers.advance(writer.get(), loft_wire::Last::of(seq, time_us, bytes))
+            let edit = loft_wire::Last::of(seq, time_us, bytes);
+            desk.tally.writers.count(writer.get(), edit, Edit::journal_slot(bytes))
         });
         desk.tally.vector.advance(at.stream, at.seq);
         self.awaits_verdicts |= edits.iter().map(Bytes::len).sum::<usize>() > LARGE_BATCH_BYTES;

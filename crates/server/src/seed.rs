@@ -63,7 +63,7 @@ impl Seed {
         let mut ledger = Ledger { latest_us: layout.latest_time(), ..Ledger::default() };
         ledger.vector.advance(StreamId { server: 0, run: id }, batches);
         for (writer, seq, time_us) in layout.last_edits() {
-            ledger.writers.advance(writer.get(), loft_wire::Last { seq, time_us, print: None });
+            ledger.writers.advance(writer.get(), loft_wire::Last::unprinted(seq, time_us));
         }
         ledger.rulings.judged = ledger.vector.clone();
         ledger.rulings.released = ledger.reach();

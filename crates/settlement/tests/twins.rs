@@ -311,19 +311,6 @@ fn a_write_is_superseded_by_a_later_one_or_a_deletion_and_not_by_a_shape_that_ne
 }
 
 #[test]
-#[should_panic(expected = "after 5000 removals")]
-fn a_write_stays_superseded_however_much_its_shapes_maker_has_made_and_removed_since() {
-    let (mut copy, mut live) = (Copy::default(), Layout::new());
-    live.apply(&copy.edit(1, create("A")));
-    let write = copy.edit(2, set("A.x", 1));
-    for count in 0..=5_000 {
-        live.apply(&copy.edit(3, Request::Delete { shape: "A".into() }));
-        live.apply(&copy.edit(3, create("A")));
-        assert!(count % 2_500 > 0 || live.has_superseded(&write), "after {count} removals");
-    }
-}
-
-#[test]
 fn a_mended_layout_still_knows_what_has_been_removed() {
     let (mut copy, mut live, mut server) = (Copy::default(), Layout::new(), Server::default());
     let twins = copy.clone().edit(3, create("Twins"));

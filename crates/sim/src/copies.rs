@@ -251,8 +251,9 @@ impl World<'_> {
 
         let events: Vec<_> = std::iter::from_fn(|| desk.copy().poll_event()).collect();
         if events.iter().any(|event| matches!(event, CopyEvent::SetAside { .. })) {
-            let aside = desk.copy().aside().map(|edit| self.history.index_of(&edit.encode().into()));
-            desk.aside = aside.collect::<Checked<_>>()?;
+            let restored = |edit| desk.restored.ones().find(|&it| self.history.edits[it].edit == edit);
+            let aside = desk.copy.iter().flat_map(LocalCopy::aside).map(restored);
+            desk.aside = aside.collect::<Option<_>>().expect("only a folder's edits are set aside");
             desk.own.retain(|edit| !desk.aside.contains(edit));
         }
         desk.has_opened_apart |= events.iter().any(|event| matches!(event, CopyEvent::OpensApart { .. }));
@@ -575,6 +576,39 @@ mod tests {
     use loft_layout::Request;
 
     use super::*;
+
+    #[test]
+    fn servers_and_relays_vouch_for_the_end_of_a_journal_that_they_are_ahead_of() -> Checked {
+        let (options, mut by_relay) = (crate::Options::default(), Vec::new());
+        for mut world in (3_000..3_030).map(|seed| World::new(seed, &options)) {
+            world.storming = false;
+            world.create_nodes()?;
+            world.tend_level();
+            let copy = world.open_copy(0, Some(Vec::new()), None)?;
+            world.run_for(3 * SECOND)?;
+            world
+                .edit(copy, &Request::Create { shape: "A".into(), kind: "box".into(), values: Vec::new() })?;
+            let mut folder = None;
+            for x in 1..=2 {
+                world.run_for(50 * MS)?;
+                folder.clone_from(&world.desks[copy].folder);
+                world.edit(
+                    copy,
+                    &Request::Set { values: vec![("A.x".into(), loft_layout::Value::Number(x))] },
+                )?;
+            }
+            world.run_for(SECOND)?;
+            if Edit::journal_slot(&world.history.edits[2].bytes).is_some() {
+                let next = world.open_copy(0, folder, None)?;
+                world.run_for(3 * SECOND)?;
+                let desk = &world.desks[next];
+                assert_eq!((desk.saved_tickets, desk.handed_back.len()), (2, 0));
+                by_relay.push(matches!(desk.nodes[desk.node], Callee::Relay(_)));
+            }
+        }
+        assert!(by_relay.contains(&true) && by_relay.contains(&false), "{by_relay:?}");
+        Ok(())
+    }
 
     /// From seed 1700000892.
     #[test]

@@ -208,15 +208,20 @@ impl<'a> World<'a> {
         self.queue.now_us()
     }
 
-    /// Creates the cluster, lets the storm blow, heals everything, and checks the result.
-    pub fn run(&mut self) -> Checked {
-        note!(self, Story, "{:?}", self.scenario);
+    pub fn create_nodes(&mut self) -> Checked {
         for server in self.present() {
             self.create_server(server)?;
         }
         if self.has_relays {
             self.create_relays();
         }
+        Ok(())
+    }
+
+    /// Creates the cluster, lets the storm blow, heals everything, and checks the result.
+    pub fn run(&mut self) -> Checked {
+        note!(self, Story, "{:?}", self.scenario);
+        self.create_nodes()?;
         for copy in 0..self.scenario.copies {
             let folder = self.dice.of(Topic::Plan).percent(60).then(Vec::new);
             let shelf = (folder.is_some() && copy % 4 < 3).then(Default::default);

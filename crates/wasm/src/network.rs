@@ -34,9 +34,9 @@ impl Session {
         self.copy.copy.handle_closed(Link(link as u64), cause);
     }
 
-    /// Says that the last change to the journal is stored.
-    pub fn stored(&mut self) {
-        self.copy.copy.handle_stored();
+    /// Says that the last change to the journal has ended, and whether it is stored.
+    pub fn stored(&mut self, is_durable: bool) {
+        if is_durable { self.copy.copy.handle_stored() } else { self.copy.copy.handle_not_stored() }
     }
 
     /// Goes offline on purpose, or comes back.

@@ -44,6 +44,8 @@ impl Level {
     pub const HURRIED_CUTS: Self = Self(8);
     /// The first at which a browser stores a token of its own, which a sign-out can end.
     pub const BROWSER_TOKENS: Self = Self(8);
+    /// The first at which an edit may say that its writer's journal ends with the one before.
+    pub const JOURNAL_ENDS: Self = Self(8);
     /// The first at which a cut keeps what its edits replaced, however many they are. Stored cuts can be older.
     pub const WHOLE_CUTS: Self = Self(7);
 

@@ -45,7 +45,9 @@ impl Sent<'_> {
     /// Whether no one run of a client could have made both.
     pub fn clashes_with(self, last: Last) -> bool {
         let Self { seq, time_us, bytes } = self;
-        prints(bytes).all(|print| last.clashes_with(Last { seq, time_us, print: print.try_into().ok() }))
+        prints(bytes).all(|print| {
+            last.clashes_with(Last { print: print.try_into().ok(), ..Last::unprinted(seq, time_us) })
+        })
     }
 
     /// What the evidence proves.
@@ -72,7 +74,8 @@ mod tests {
     fn a_large_edit_is_known_by_its_print_and_by_the_short_one_that_was_stored() {
         let sent = Sent { seq: 2, time_us: 20, bytes: &[7; 1 << 17] };
         for print in [print(sent.bytes), short_print(sent.bytes)] {
-            let (told, last) = ([print].into(), Last { seq: 2, time_us: 20, print: print.try_into().ok() });
+            let (told, last) =
+                ([print].into(), Last { print: print.try_into().ok(), ..Last::unprinted(2, 20) });
             assert_eq!(
                 [Evidence::Acknowledged(&told), Evidence::Reached(last)].map(|it| sent.weigh(it)),
                 [Proof::Saved; 2]
@@ -92,8 +95,8 @@ mod tests {
             (Evidence::Acknowledged(&others), Proof::Nothing),
             (reached(1, 10, b"earlier"), Proof::Nothing),
             (reached(2, 20, b"own"), Proof::Saved),
-            (Evidence::Reached(Last { seq: 2, time_us: 20, print: None }), Proof::Saved),
-            (Evidence::Reached(Last { seq: 2, time_us: 21, print: None }), Proof::Displaced),
+            (Evidence::Reached(Last::unprinted(2, 20)), Proof::Saved),
+            (Evidence::Reached(Last::unprinted(2, 21)), Proof::Displaced),
             (reached(2, 20, b"a clone's"), Proof::Displaced),
             (reached(3, 30, b"later"), Proof::Passed),
             (reached(3, 15, b"a clone's"), Proof::Displaced),

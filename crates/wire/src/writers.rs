@@ -67,17 +67,41 @@ pub struct Last {
     pub time_us: u64,
     /// Its [`print`], unless only a layout or release 0.1.0 has told of it.
     pub print: Option<NonZeroU64>,
+    /// Half the prints of two of its edits that a journal may end with, or zeros. Only a copy that sends edits before it has
+    /// stored them says which those are, from level 8 on.
+    pub journal_ends: [u32; 2],
 }
 
 impl Last {
     /// An encoded edit with this number and time.
     pub fn of(seq: u64, time_us: u64, edit: &[u8]) -> Self {
-        Self { seq, time_us, print: NonZeroU64::new(print(edit)) }
+        Self { print: NonZeroU64::new(print(edit)), ..Self::unprinted(seq, time_us) }
+    }
+
+    /// One of which only the number and time are known.
+    pub fn unprinted(seq: u64, time_us: u64) -> Self {
+        Self { seq, time_us, ..Self::default() }
+    }
+
+    /// As [`advance`](Self::advance), to a single edit, which may name a slot of the journal's ends for the one before it.
+    pub fn count(&mut self, edit: Self, slot: Option<usize>) -> bool {
+        if let Some((slot, print)) = slot.zip(self.print).filter(|_| edit.seq == self.seq + 1) {
+            self.journal_ends[slot] = print.get() as u32;
+        }
+        self.advance(edit)
+    }
+
+    /// Whether an encoded edit is one of its journal's ends, and so is saved.
+    pub fn has_journal_end(self, edit: &[u8]) -> bool {
+        self.journal_ends.iter().any(|&end| end != 0 && end == print(edit) as u32)
     }
 
     /// Moves on to an edit, and returns whether that is new.
     pub fn advance(&mut self, edit: Self) -> bool {
         let is_new = edit.seq > self.seq;
+        if edit.seq >= self.seq && edit.journal_ends != [0; 2] {
+            self.journal_ends = edit.journal_ends;
+        }
         if is_new || edit.seq == self.seq && self.print.is_none() {
             (self.seq, self.print) = (edit.seq, edit.print);
         }
@@ -95,20 +119,29 @@ impl Last {
 /// A [`Last`] as it is stored and sent.
 #[derive(Serialize, Deserialize)]
 struct StoredLast {
-    seq: u64,
+    /// The journal's ends lie above the number in one varint, so without any it is the form of level 7.
+    numbered: u128,
     /// The print lies above the time in one varint, so one that release 0.1.0 stored without a print reads as it is.
     packed: u128,
 }
 
 impl From<Last> for StoredLast {
-    fn from(Last { seq, time_us, print }: Last) -> Self {
-        Self { seq, packed: u128::from(print.map_or(0, NonZeroU64::get)) << 64 | u128::from(time_us) }
+    fn from(Last { seq, time_us, print, journal_ends: [first, second] }: Last) -> Self {
+        Self {
+            numbered: u128::from(second) << 96 | u128::from(first) << 64 | u128::from(seq),
+            packed: u128::from(print.map_or(0, NonZeroU64::get)) << 64 | u128::from(time_us),
+        }
     }
 }
 
 impl From<StoredLast> for Last {
-    fn from(StoredLast { seq, packed }: StoredLast) -> Self {
-        Self { seq, time_us: packed as u64, print: NonZeroU64::new((packed >> 64) as u64) }
+    fn from(StoredLast { numbered, packed }: StoredLast) -> Self {
+        Self {
+            seq: numbered as u64,
+            time_us: packed as u64,
+            print: NonZeroU64::new((packed >> 64) as u64),
+            journal_ends: [(numbered >> 64) as u32, (numbered >> 96) as u32],
+        }
     }
 }
 
@@ -139,6 +172,11 @@ impl Writers {
         self.0.get_or_default_cow(writer).advance(edit)
     }
 
+    /// The same, by [`Last::count`].
+    pub fn count(&mut self, writer: u64, edit: Last, slot: Option<usize>) -> bool {
+        self.0.get_or_default_cow(writer).count(edit, slot)
+    }
+
     /// Takes whichever is further on, for each writer.
     pub fn merge(&mut self, other: &Self) {
         other.0.into_iter().for_each(|(&writer, &last)| _ = self.advance(writer, last));
@@ -162,10 +200,28 @@ mod tests {
     }
 
     #[test]
+    fn the_last_two_ends_of_a_journal_outlast_later_edits_repeats_a_merge_and_being_stored() {
+        let (mut writers, mut behind) = (Writers::default(), Writers::default());
+        for seq in [1, 2, 3, 4, 5, 5, 4, 6, 7u8] {
+            writers.count(
+                9,
+                Last::of(seq.into(), seq.into(), &[seq]),
+                [2, 3, 5].iter().position(|&it| it == seq).map(|it| it % 2),
+            );
+            if seq == 2 {
+                behind = writers.clone();
+            }
+        }
+        behind.merge(&postcard::from_bytes(&postcard::to_stdvec(&writers).unwrap()).unwrap());
+        assert_eq!(Vec::from_iter((1..=7).filter(|&seq| behind.last(9).has_journal_end(&[seq]))), [2, 4]);
+    }
+
+    #[test]
     fn a_last_edit_keeps_its_print_and_one_that_was_stored_without_any_still_reads() {
         let read = |bytes: Vec<u8>| postcard::from_bytes::<Last>(&bytes).unwrap();
         let last = Last::of(7, 1 << 52, b"an edit");
         assert_eq!(read(postcard::to_stdvec(&last).unwrap()), last);
+        assert_eq!(postcard::from_bytes::<u64>(&postcard::to_stdvec(&last).unwrap()), Ok(7));
         assert_eq!(read(postcard::to_stdvec(&(7u64, 1u64 << 52)).unwrap()), Last { print: None, ..last });
     }
 }

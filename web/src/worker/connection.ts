@@ -72,6 +72,8 @@ export class Connection {
   private storedAt: number | null = null;
   private told = { gist: "", volatile: false, at: 0 };
   private storeFailed = false;
+  /** Whether the last change to the journal has succeeded. */
+  private isWritten = false;
   /** Edits that were handed back are on no branch, so the store keeps them for a later tab. */
   private hasUnshelved = false;
   private cause = "";
@@ -96,7 +98,7 @@ export class Connection {
     const pauseMs = this.isStreaming() && this.server !== null ? STREAM_STORE_MS : 0;
     if (this.storedAt !== null && start >= this.storedAt + pauseMs) {
       [this.storing, this.storedAt] = [false, null];
-      this.session.stored();
+      this.session.stored(this.isWritten);
     }
     const events: CopyEvent[] = JSON.parse(this.session.advance(start));
     if (events.some(({ type }) => type === "ready")) performance.measure("load", { start });
@@ -189,10 +191,11 @@ export class Connection {
 
   /** Edits are sent meanwhile, and also if they cannot be stored. */
   private async keep(entry: Uint8Array, replace: boolean): Promise<void> {
-    this.storing = true;
+    [this.storing, this.isWritten] = [true, false];
     try {
       await this.keeping.written();
       await this.store?.write(entry, replace && !this.hasUnshelved);
+      this.isWritten = true;
       if (replace) this.storeFailed = false;
     } catch (error) {
       this.storeFailed = true;

@@ -64,7 +64,7 @@ declare module "loft-wasm" {
 
     receive(now: number, link: number, message: Uint8Array): void;
     closed(link: number, cause: string): void;
-    stored(): void;
+    stored(isDurable: boolean): void;
     keep(pieces?: Pieces): void;
     hasOwnToKeep(): boolean;
     isDepositing(): boolean;

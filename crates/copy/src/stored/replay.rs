@@ -235,7 +235,7 @@ impl Stretch {
 
 fn count(lasts: &mut Writers, edit: &[u8]) {
     if let Ok((writer, seq, time_us)) = Edit::heading(edit) {
-        lasts.advance(writer.get(), Last::of(seq, time_us, edit));
+        lasts.count(writer.get(), Last::of(seq, time_us, edit), Edit::journal_slot(edit));
     }
 }
 

@@ -4,7 +4,7 @@ use std::io::Write;
 
 use loft_authoring::Authoring;
 use loft_layout::{Edit, Op, Ruling};
-use loft_wire::ToCopy;
+use loft_wire::{Level, ToCopy};
 use rand::{Rng, SeedableRng};
 
 use crate::script::{STREAM, Script, define, set};
@@ -123,8 +123,9 @@ fn a_run_that_ends_between_sending_and_storing_is_not_repeated() {
 
 /// What the next run says of a shape's making, which was stored and saved. The `unstored` edits were only saved, and
 /// removals by some writers followed.
-fn after_removals(unstored: &[&str], count: u64, writers: u64) -> Vec<String> {
+fn after_removals(level: Level, unstored: &[&str], count: u64, writers: u64) -> Vec<String> {
     let mut script = sending_unstored();
+    script.receive([ToCopy::Level(level)]);
     [CREATE].iter().chain(unstored).for_each(|edit| script.edit(edit));
     script.save();
     let mut theirs = script.saved.clone();
@@ -145,19 +146,78 @@ fn after_removals(unstored: &[&str], count: u64, writers: u64) -> Vec<String> {
 fn an_edit_is_found_saved_however_much_has_been_removed_since() {
     for (count, writers) in [(10, 1), (5_000, 1), (20_000, 4_000), (9_000, 9_000), (30_000, 30_000)] {
         assert!(
-            after_removals(&[DELETE], count, writers).contains(&"saved #1".into()),
+            after_removals(Level(7), &[DELETE], count, writers).contains(&"saved #1".into()),
             "{count} by {writers}"
         );
     }
 }
 
 #[test]
-#[should_panic(expected = "after 5000 removals")]
 fn so_it_is_if_the_edits_that_were_not_stored_made_and_removed_something_too() {
     for count in [10, 5_000] {
-        let told = after_removals(&[DELETE, CREATE, DELETE], count, 1);
+        let told = after_removals(Level::NEWEST, &[DELETE, CREATE, DELETE], count, 1);
         assert!(told.contains(&"saved #1".into()), "after {count} removals");
     }
+}
+
+#[test]
+fn wherever_a_drag_crashes_and_however_its_storage_lags_or_fails_no_saved_step_is_handed_back() {
+    for seed in 0..500 {
+        let (mut script, mut random) = (sending_unstored(), rand_chacha::ChaCha8Rng::seed_from_u64(seed));
+        script.receive([ToCopy::Level(Level::NEWEST)]);
+        let mut durable = Vec::new();
+        for mm in 1..random.random_range(2..20) {
+            script.set("A.x", mm);
+            if random.random_bool(0.3) {
+                script.save_and_feed();
+            }
+            if random.random_bool(0.4) {
+                durable.clone_from(&script.journal);
+                script.stored();
+            } else if random.random_bool(0.3) {
+                script.copy.handle_not_stored();
+                script.advance();
+            }
+        }
+        script.sent.truncate(random.random_range(0..5));
+        script.save();
+        script.colleague(r#"{"op":"delete","shape":"A"}"#);
+        if random.random() {
+            script.journal = durable;
+        }
+        script.take_transcript();
+        script.restart(2);
+        let told = crate::twins::serve_until_saved(&mut script);
+        assert!(told.iter().all(|it| it.starts_with("saved")), "seed {seed}: {told:?}");
+    }
+}
+
+#[test]
+fn a_clones_journal_vouches_for_no_edit_of_ones_own() {
+    let mut script = sending_unstored();
+    script.receive([ToCopy::Level(Level::NEWEST)]);
+    let mut twin = script.copy.clone();
+    script.edit(CREATE);
+    script.sent.clear();
+    for mm in 1..4 {
+        let request = loft_formats::parse_edit(&set("A.x", mm)).unwrap();
+        script.sent.push(twin.edit(script.now_us, &request).unwrap().edit);
+        twin.advance(script.now_us);
+        twin.handle_stored();
+    }
+    assert!(script.sent[1..].iter().all(|it| Edit::journal_slot(it).is_some()));
+    script.save();
+    script.take_transcript();
+    script.restart(2);
+    assert_eq!(crate::twins::serve_until_saved(&mut script), ["unconfirmed #1"]);
+}
+
+#[test]
+fn until_the_level_is_raised_no_edit_speaks_of_the_journal() {
+    let mut script = sending_unstored();
+    script.receive([ToCopy::Level(Level(7))]);
+    (1..=2).for_each(|mm| script.set("A.x", mm));
+    assert_eq!(Vec::from_iter(script.sent.iter().map(|it| Edit::journal_slot(it))), [None; 2]);
 }
 
 #[test]

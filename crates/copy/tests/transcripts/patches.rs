@@ -8,7 +8,7 @@ use crate::script::{Script, define, set};
 pub fn patch(script: &Script, patch: Vec<u8>) -> ToCopy {
     let lasts = script.saved.last_edits();
     let writers =
-        Writers(lasts.map(|(it, seq, time_us)| (it.get(), Last { seq, time_us, print: None })).collect());
+        Writers(lasts.map(|(it, seq, time_us)| (it.get(), Last::unprinted(seq, time_us))).collect());
     let tally = Box::new(Tally { vector: script.vector.clone(), writers, ..Tally::default() });
     ToCopy::Feed(vec![FeedItem::Patch { tally, retires: false, patch: patch.into() }])
 }

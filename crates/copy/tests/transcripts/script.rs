@@ -46,8 +46,8 @@ pub struct Script {
     servers: Vec<usize>,
     writers: Vec<u64>,
     transcript: Vec<String>,
-    /// The print of each writer's last saved edit.
-    prints: std::collections::BTreeMap<Writer, u64>,
+    /// The prints of each writer's saved edits, as a server keeps them.
+    prints: loft_wire::Writers,
 }
 
 impl Script {
@@ -247,11 +247,7 @@ impl Script {
         named
             .map(|(it, seq, time_us)| ToCopy::Reached {
                 writer: it.get(),
-                last: Last {
-                    seq,
-                    time_us,
-                    print: self.prints.get(&it).copied().and_then(std::num::NonZero::new),
-                },
+                last: Last { seq, time_us, ..self.prints.last(it.get()) },
             })
             .collect()
     }
@@ -379,7 +375,10 @@ impl Script {
         let seq = self.vector.get(self.stream) + 1;
         self.vector.advance(self.stream, seq);
         edits.iter().flat_map(|edit| Edit::decode(edit)).for_each(|edit| self.settlement.add(edit));
-        self.prints.extend(edits.iter().map(|edit| (Edit::heading(edit).unwrap().0, loft_wire::print(edit))));
+        for edit in &edits {
+            let (writer, seq, time_us) = Edit::heading(edit).unwrap();
+            self.prints.count(writer.get(), Last::of(seq, time_us, edit), Edit::journal_slot(edit));
+        }
         ToCopy::Feed(vec![FeedItem::Batch { stream: self.stream, seq, edits }])
     }
 

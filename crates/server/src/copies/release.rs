@@ -162,7 +162,7 @@ fn find_orphans(visible: &Writers, edits: &[Vetted]) -> (usize, Sequels) {
     let (mut taken, mut orphans, mut sequels) = (Writers::default(), 0, Sequels::default());
     for Vetted { entry, time_us, named, .. } in edits {
         let follows = [visible, &taken].iter().any(|it| entry.seq <= it.last(entry.writer).seq + 1);
-        taken.advance(entry.writer, Last { seq: entry.seq, time_us: *time_us, print: None });
+        taken.advance(entry.writer, Last::unprinted(entry.seq, *time_us));
         let is_lost = |writer, time_us| [visible, &taken].iter().all(|it| it.last(writer).time_us < time_us);
         if !follows || named.iter().any(|&(writer, time_us)| is_lost(writer.get(), time_us)) {
             orphans += 1;

@@ -362,7 +362,7 @@ impl Session {
 
     fn accept(&mut self, host: &mut impl Host, edit: Vetted) -> Result<(), String> {
         edit.guarded.iter().try_for_each(|op| self.check_permit(host, &edit, op))?;
-        let last = Last { seq: edit.entry.seq, time_us: edit.time_us, print: None };
+        let last = Last::unprinted(edit.entry.seq, edit.time_us);
         self.taken.entry(edit.entry.writer).or_default().advance(last);
         match &self.stage {
             Stage::Depositing(after) => host.deposit(self.id, after, edit.entry),

@@ -86,7 +86,7 @@ impl Doubts {
         let time_us = Edit::heading(&edit.bytes).map_or(0, |(.., time_us)| time_us);
         let last = writers.0.get_or_default_cow(edit.writer);
         let is_later = time_us > last.time_us;
-        let is_new = last.advance(Last::of(edit.seq, time_us, &edit.bytes));
+        let is_new = last.count(Last::of(edit.seq, time_us, &edit.bytes), Edit::journal_slot(&edit.bytes));
         let is_proof = if is_new {
             self.tips.insert_cow(edit.writer, at);
             prints.add(edit);
