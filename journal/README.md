@@ -147,6 +147,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Piping that cannot break in silence](piping-that-cannot-break-in-silence.md)
 - [Open ends, by the present state](open-ends-by-the-present-state.md)
 - [A seat is one distance](a-seat-is-one-distance.md)
+- [Recording the order along a pipe](recording-the-order.md)
 - [One query for every interface](one-query.md)
 - [A release while edits flow](a-release-while-edits-flow.md)
 - [Importing drawings](importing-drawings.md)

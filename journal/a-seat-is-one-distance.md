@@ -39,7 +39,7 @@ A program of level 7 cannot parse it, so copies and the API refuse it until the 
 | the editor compares before and after each gesture | misses scripts, and two harmless drags that cross when they merge |
 | **a rank on each fitting and branch** | chosen. It goes with its shape through copies, turns and undos. A new rank is in proportion to its place between its neighbours, so two unseen ones agree |
 
-Old piping has no ranks, and writing them at the upgrade would change digests. So the editor does compare before and after, only to find which pipes to rank, as they stood. A rigid move writes none. A script's edit to piping that no editor has stretched is still unwatched.
+Old piping has no ranks, and writing them at the upgrade would change digests. So the editor does compare before and after, only to find which pipes to rank, as they stood. A rigid move writes none. That left a script's edit to other piping unwatched, until [authors recorded the order](recording-the-order.md).
 
 ## Facing
 
@@ -58,9 +58,10 @@ The test makes fittings whose sizes tell their length, lets two people paste, tu
 - Writing the facing and sizes in an undo overrode a size whose tie the same undo brought back. The test of one person's undos found that.
 - A branch that had slid off its pipe was not counted when a valve was ranked, and came back out of order. It now stays a guest.
 
-Beyond the test's 150 seeds, 499 and 729 still fail, and both seem to be the ruler's doing. In 499 a pipe ends inside a tee, off its middle, and the ruler takes nothing off. In 729 the ruler takes 90 mm off a pipe's end, probably for a spare flange that lies across it untied.
+Beyond the test's 150 seeds, 499 and 729 failed, and both were first put down to the ruler. That was wrong for 499. A tee was put on a junction during an unseen turn, and came to rest 58 mm along the main from it. The branch then ended inside the tee, off its middle, and was cut by 65 mm with no problem. That is now listed.
+In 729 a spare flange lay across a pipe's open end, with no tie. The ruler took it for one that the pipe was drawn from.
 
-A tester then froze a branch of old piping, and the valve slid through it as before: a frozen shape cannot take a rank. A gesture that leads something past such a guest now adds a check, which is broken. The same tester took back the first ranks, which had a row of their own in the activity, and so cleared a problem. They are now part of their gesture, and a take-back leaves them.
+A tester then froze a branch of old piping, and the valve slid through it as before: a frozen shape cannot take a rank. A gesture that leads something past such a guest then added a broken check, which the recorded order has replaced. The same tester took back the first ranks, which had a row of their own in the activity, and so cleared a problem. They are now part of their gesture, and a take-back leaves them.
 
 ## What it costs
 

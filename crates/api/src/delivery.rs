@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use loft_authoring::{Authored, Authoring, Delivery, LOAD_WEIGHT, Next, Share, Sweeper};
+use loft_authoring::{
+    Authored, Authoring, Delivery, LOAD_WEIGHT, Next, Share, Sweeper, has_unrecorded_order,
+};
 use loft_layout::{Edit, Hanging, ImportStep, Layout, Load, Request, Writer};
 use loft_wire::Author;
 use tokio::task::block_in_place;
@@ -11,6 +13,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::{Draft, Live, Moment, Problem};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// The shapes whose order is looked at in one visit, which takes about a millisecond.
+const SLICE_SLOTS: u32 = 1024;
 
 enum Step {
     /// It needs no layout, so its edit is filled in on another thread.
@@ -100,6 +104,25 @@ impl Live {
             self.save(&self.draft(Author::SECRET, request).await?).await?;
             sleep(Duration::from_micros(Share::time_for_us(LOAD_WEIGHT, true))).await;
         }
+    }
+
+    /// Records the order along the pipes in a slice of the layout, where no author has, as none did before level 8.
+    /// Gives the next slice, which is the first again after the last, or `None` below that level.
+    pub async fn record_order(&self, slice: u32) -> Result<Option<u32>, Problem> {
+        let look = move |layout: &Layout| {
+            layout.raw().may_record_ranks().then_some(())?;
+            let end = layout.shape_slots().min((slice + 1) * SLICE_SLOTS);
+            let shapes = (slice * SLICE_SLOTS..end).filter_map(|slot| layout.shape_at(slot));
+            let pipes = Vec::from_iter(shapes.filter(|&it| has_unrecorded_order(it)).map(|it| it.id()));
+            Some((pipes, if end < layout.shape_slots() { slice + 1 } else { 0 }))
+        };
+        let Some((pipes, next)) = self.read(look).await? else { return Ok(None) };
+        if !pipes.is_empty() {
+            // Another site may have recorded them, as they stood earlier.
+            self.sync().await?;
+            self.save(&self.draft(Author::SECRET, Request::RecordOrder { pipes }).await?).await?;
+        }
+        Ok(Some(next))
     }
 }
 

@@ -43,7 +43,11 @@ impl<'a> Asked<'a> {
             }
             Request::Origin { shape, origin } => _ = self.origins.insert(shape, *origin),
             Request::Gesture(gesture) => self.gesture = Some(*gesture),
-            Request::Shift | Request::Loosen | Request::Incidental | Request::Close { .. } => {}
+            Request::Shift
+            | Request::Loosen
+            | Request::RecordOrder { .. }
+            | Request::Incidental
+            | Request::Close { .. } => {}
             _ => {
                 let message = "a branch takes only changes to shapes, constraints and checks: do this in the live layout";
                 return Err(Refusal::new(Reason::Forbidden, message));

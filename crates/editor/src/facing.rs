@@ -8,13 +8,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use loft_layout::raw::MAX_ATTRIBUTES;
 use loft_layout::{Layout, Request, ShapeView, Value, attribute_name, attributes_in, split_attribute};
-use loft_piping::{FACING, FACINGS, ShapePiping};
+use loft_piping::{FACING, FACINGS, ShapePiping, TURNED_ROUND};
 
 use crate::figure::{Figure, Symbol, term};
-use crate::geometry::{AXES, Axis, Point};
+use crate::geometry::{AXES, Axis, MM, Point};
 use crate::items;
 
-const TOGETHER: [&str; 3] = [FACING, "w", "h"];
+const TOGETHER: [&str; 4] = [FACING, "w", "h", TURNED_ROUND];
 
 pub type Writes = Vec<(String, Value)>;
 
@@ -31,6 +31,19 @@ pub fn is_own(shape: ShapeView, field: &str) -> bool {
 pub fn writing(fitting: ShapeView, facing: usize) -> Option<(String, Value)> {
     let is_text = fitting.attribute(FACING).is_none_or(|it| it.field().is_text());
     (is_text && is_own(fitting, FACING)).then(|| (term(fitting, FACING), Value::Text(FACINGS[facing].into())))
+}
+
+/// The write that says whether a shape is [turned round](TURNED_ROUND), if it can take that.
+pub fn turning_round(shape: ShapeView, is_round: bool) -> Option<(String, Value)> {
+    let is_number = shape.attribute(TURNED_ROUND).is_none_or(|it| !it.field().is_text());
+    let value = if is_round { Value::Number(MM) } else { Value::Absent };
+    (is_number && is_own(shape, TURNED_ROUND)).then(|| (term(shape, TURNED_ROUND), value))
+}
+
+/// The write that says that a fitting is meant to be as it is on a pipe, if it has missed a turn of that.
+pub fn catching_up(fitting: ShapeView, pipe: ShapeView) -> Option<(String, Value)> {
+    let is_round = pipe.is_turned_round();
+    turning_round(fitting, is_round).filter(|_| fitting.is_turned_round() != is_round)
 }
 
 /// The size with which a fitting is in line with an axis, and the writes that make it so. One whose sizes are tied stays as it is.
@@ -76,8 +89,10 @@ pub fn turning_to_its_pipes(fitting: ShapeView) -> Option<Writes> {
 fn restating(fitting: ShapeView) -> Option<Writes> {
     let size =
         |field: &&str| Some((term(fitting, field), fitting.value(field)?)).filter(|it| it.1 != Value::Error);
-    let sizes = TOGETHER[1..].iter().filter(|it| is_own(fitting, it)).filter_map(size);
-    Some(Vec::from_iter([writing(fitting, fitting.facing()?)?].into_iter().chain(sizes)))
+    let sizes = TOGETHER[1..3].iter().filter(|it| is_own(fitting, it)).filter_map(size);
+    let is_watched = fitting.is_one_way() && fitting.pipe_ridden().is_some();
+    let turn = is_watched.then(|| turning_round(fitting, fitting.is_turned_round())).flatten();
+    Some(Vec::from_iter([writing(fitting, fitting.facing()?)?].into_iter().chain(sizes).chain(turn)))
 }
 
 /// The shapes whose facings or sizes a request writes, by the names of those attributes.
@@ -126,7 +141,7 @@ pub fn writing_down_guesses(layout: &Layout, request: &Request) -> Option<Reques
     (!values.is_empty()).then_some(Request::Set { values })
 }
 
-/// The same request, which also writes the rest of the three, for each fitting whose facing or size it writes. `None` if
+/// The same request, which also writes the rest of those, for each fitting whose facing or size it writes. `None` if
 /// nothing is lacking. A size that it ties is left to that constraint.
 pub fn with_facings(layout: &Layout, request: &Request) -> Option<Request> {
     let written = resized(layout, request);

@@ -7,13 +7,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use loft_layout::{Id, Layout, Request, Role, ShapeView, Value, attributes_in};
-use loft_piping::{Guest, ROUNDING, ShapePiping, out_of_order};
+use loft_piping::{Guest, ROUNDING, ShapePiping, filled_ranks, out_of_order};
 
-use crate::facing::is_own;
-use crate::figure::{Symbol, end_field, term};
-use crate::geometry::{AXES, Axis};
-use crate::rules::keeping_order;
-use crate::ties::{Tie, is_watched};
+use crate::facing::{catching_up, is_own};
+use crate::figure::{Symbol, term};
 use crate::{Editor, Host, items};
 
 #[derive(Clone, Copy)]
@@ -43,23 +40,8 @@ impl Place {
 /// they are numbered afresh.
 fn fill(places: &mut [Place]) {
     let ranked = Vec::from_iter(places.iter().filter(|it| it.rank.is_some()).copied());
-    let mut ahead = ranked.iter().peekable();
-    let mut behind: Option<Place> = None;
-    for place in places.iter_mut() {
-        if place.rank.is_some() {
-            behind = ahead.next().copied();
-            continue;
-        }
-        let spot = |it: &Place| Some((it.along, it.rank?));
-        place.rank = Some(match (behind.as_ref().and_then(spot), ahead.peek().and_then(|it| spot(it))) {
-            (Some((from, low)), Some((to, high))) => {
-                low + (i128::from(high - low) * i128::from(place.along - from) / i128::from(to - from).max(1))
-                    as i64
-            }
-            (Some((along, rank)), None) | (None, Some((along, rank))) => rank + place.along - along,
-            (None, None) => place.along,
-        });
-    }
+    let filled = Vec::from_iter(filled_ranks(places.iter().map(|it| (it.along, it.rank))));
+    places.iter_mut().zip(filled).for_each(|(place, rank)| place.rank = Some(rank));
     if ranked.is_sorted_by(|one, next| one.rank == next.rank || one.precedes(next))
         && !places.is_sorted_by(Place::precedes)
     {
@@ -152,9 +134,9 @@ impl Lineups {
                 (BTreeMap::from_iter(before.iter().map(|it| (it.guest, it.rank))), before.clone());
             fill(&mut before);
             let then = BTreeMap::from_iter(before.iter().map(|it| (it.guest, *it)));
-            for place in &mut now {
+            for (place, guest) in now.iter_mut().zip(&guests) {
                 place.rank = match then.get(&place.guest) {
-                    Some(then) if place.rank == stored[&place.guest] => then.rank,
+                    Some(then) if !guest.is_stated || place.rank == stored[&place.guest] => then.rank,
                     Some(_) => place.rank,
                     None => place.rank.filter(|_| !self.tied.contains(&place.guest.0)),
                 };
@@ -176,46 +158,13 @@ impl Lineups {
         }
         [first, changed]
     }
-
-    /// The broken checks that say which guests have been led past one that could not be given its rank, as a frozen one cannot.
-    fn unranked_crossings(&self, layout: &Layout, handled: Option<Id>) -> Vec<Tie> {
-        let mut checks = Vec::new();
-        for (&pipe, (before, _)) in self.pipes.iter().filter(|it| it.1.0.iter().any(|it| it.rank.is_none())) {
-            let Some(pipe) = layout.shape_with(pipe) else { continue };
-            let guests = pipe.guests();
-            let then = |guest: &Guest| before.iter().find(|it| it.guest == Place::of(guest).guest);
-            let is_handled =
-                |then: &Place| before.iter().any(|it| Some(it.guest.0) == handled && it.is_at(then));
-            let unranked = guests.iter().filter(|it| it.rank.is_none());
-            for (one, other) in unranked.flat_map(|one| guests.iter().map(move |other| (one, other))) {
-                let [near, far] = if one.along < other.along { [one, other] } else { [other, one] };
-                let Some((was_far, was_near)) = then(near).zip(then(far)) else { continue };
-                let has_crossed =
-                    was_far.along - was_near.along > ROUNDING && far.along - near.along > ROUNDING;
-                let rule = |near, far| keeping_order(&coordinates(near), &coordinates(far), &pipe.name());
-                // One that goes back to where such a check wants it mends that.
-                if has_crossed
-                    && !is_handled(was_far)
-                    && !is_handled(was_near)
-                    && !is_watched(layout, &rule(near, far))
-                {
-                    checks.push(Tie::check(rule(far, near)));
-                }
-            }
-        }
-        checks
-    }
-}
-
-fn coordinates(guest: &Guest) -> [String; 2] {
-    let field = |axis: Axis| guest.end.is_last().map_or(axis.pick("cx", "cy"), |last| end_field(axis, last));
-    AXES.map(|axis| term(guest.end.shape(), field(axis)))
 }
 
 /// The write of a guest's rank, if it has another and can take this.
 fn ranking(guest: &Guest, rank: i64) -> Option<(String, Value)> {
     let (shape, field) = (guest.end.shape(), guest.end.rank_field());
-    (guest.rank != Some(rank) && is_own(shape, field)).then(|| (term(shape, field), Value::Number(rank)))
+    ((guest.rank != Some(rank) || !guest.is_stated) && is_own(shape, field))
+        .then(|| (term(shape, field), Value::Number(rank)))
 }
 
 impl Editor {
@@ -229,17 +178,17 @@ impl Editor {
         if !values.is_empty() {
             self.attempt(host, &Request::Set { values });
         }
-        let checks = before.unranked_crossings(host.layout(), handled);
-        if !checks.is_empty() {
-            let request = self.define_all(host.layout(), checks);
-            self.attempt(host, &request);
-        }
     }
 
-    /// Says that the guests of a pipe are meant to be in the order that they are.
-    pub(crate) fn accept_order(&mut self, host: &mut impl Host, pipe: &str) -> bool {
-        let guests = host.layout().shape(pipe).map(ShapePiping::guests).unwrap_or_default();
-        let values = Vec::from_iter(guests.iter().filter_map(|guest| ranking(guest, guest.along)));
+    /// Says that the guests of a pipe are meant to be in the order that they are, or that a fitting is meant to be as it is on its pipe.
+    pub(crate) fn accept_order(&mut self, host: &mut impl Host, name: &str) -> bool {
+        let Some(shape) = host.layout().shape(name) else { return false };
+        let (guests, turn) = (shape.guests(), shape.pipe_ridden().and_then(|pipe| catching_up(shape, pipe)));
+        // One that is frozen keeps its rank, and the others are ranked round it.
+        let held = |it: &Guest| it.rank.filter(|_| !is_own(it.end.shape(), it.end.rank_field()));
+        let ranks = filled_ranks(guests.iter().map(|it| (it.along, held(it))));
+        let ranks = guests.iter().zip(ranks).filter_map(|(guest, rank)| ranking(guest, rank));
+        let values = Vec::from_iter(ranks.chain(turn));
         !values.is_empty() && self.commit(host, "Keep order", &Request::Set { values })
     }
 }

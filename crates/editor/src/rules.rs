@@ -5,7 +5,7 @@
 
 use std::sync::LazyLock;
 
-use loft_layout::{attribute_name, attributes_in, rename_shapes};
+use loft_layout::{attributes_in, rename_shapes};
 
 use crate::geometry::{AXES, Axis};
 
@@ -154,19 +154,6 @@ pub fn sides(eq: &str) -> Option<(&str, &str)> {
     Some((eq[..sign].trim_end_matches([':', ' ']), eq[sign + 1..].trim()))
 }
 
-/// The check that one place stays beyond another along a pipe. Each is given by the names of its two coordinates.
-pub fn keeping_order([near_x, near_y]: &[String; 2], [far_x, far_y]: &[String; 2], pipe: &str) -> String {
-    let [x1, x2, y1, y2] = ["x1", "x2", "y1", "y2"].map(|field| attribute_name(pipe, field));
-    format!("({far_x} - {near_x}) * ({x2} - {x1}) + ({far_y} - {near_y}) * ({y2} - {y1}) >= 0")
-}
-
-fn keeps_order(rule: &str) -> bool {
-    let named = attributes_in(rule).unwrap_or_default();
-    let [far_x, near_x, (pipe, _), _, far_y, near_y, _, _] = &named[..] else { return false };
-    let [near, far] = [[near_x, near_y], [far_x, far_y]].map(|it| it.map(|it| attribute_name(&it.0, &it.1)));
-    keeping_order(&near, &far, pipe) == rule
-}
-
 /// Whether a rule is the check beside a joint.
 pub fn watches_a_joint(rule: &str) -> bool {
     rule.starts_with("abs(") && rule.ends_with(JOINT_SLACK)
@@ -204,9 +191,6 @@ pub fn in_words(text: &str, broken: bool) -> Option<String> {
         Some((rule, axis)) => (if broken { RULES[rule as usize].3 } else { RULES[rule as usize].2 }, axis),
         None if watches_a_joint(text) => {
             (if broken { "{A} has come away from {B}" } else { "{A} stays joined to {B}" }, Axis::X)
-        }
-        None if keeps_order(text) => {
-            (if broken { "{A} has changed places on {B}" } else { "{A} keeps its place on {B}" }, Axis::X)
         }
         None => return None,
     };

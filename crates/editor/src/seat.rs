@@ -12,7 +12,7 @@ use loft_layout::{AttributeView, ConstraintView, Id, MAX_LENGTH, Request, ShapeV
 use loft_piping::{Line, OFFSETS, SEAT, ShapePiping};
 use rustc_hash::FxHashSet;
 
-use crate::facing::writing_down_guesses;
+use crate::facing::{catching_up, writing_down_guesses};
 use crate::figure::{Figure, Symbol, number, term};
 use crate::geometry::{AXES, Axis, Rect};
 use crate::gesture::Room;
@@ -153,7 +153,9 @@ impl<'a> Seat<'a> {
     /// The ties that seat it where it is by a newer formula, if it has an older one.
     pub fn renewal(&self, formula: Rule) -> Option<Vec<Tie>> {
         let figure = Figure::of(self.fitting.layout(), self.fitting);
-        (self.formula != Some(formula) && self.formula != Some(Rule::Seat) && !figure.broken)
+        // An offset that has missed a turn of its pipe stays listed.
+        let is_in_doubt = self.formula.is_none() && catching_up(self.fitting, self.pipe).is_some();
+        (self.formula != Some(formula) && self.formula != Some(Rule::Seat) && !figure.broken && !is_in_doubt)
             .then(|| ties_replacing(self.fitting, self.pipe, figure.bounds(), formula))
     }
 }
@@ -198,7 +200,9 @@ impl Editor {
         if !renewals.is_empty() {
             let request = self.renewing(host, renewals);
             // They can still be moved by their old offsets.
-            _ = self.edit(host, &request);
+            if self.edit(host, &request).is_ok() {
+                self.history.note_renewals(host.layout(), fittings);
+            }
         }
     }
 }

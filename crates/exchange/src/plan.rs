@@ -129,6 +129,7 @@ impl Plan {
             let declared = rehearsal.add(clone, vec![Request::Set { values: values.to_vec() }]);
             declared.map_err(|refusal| explained(refusal, std::iter::empty()))?;
         }
+        rehearsal.record_order(clone).map_err(|refusal| explained(refusal, std::iter::empty()))?;
         (self.report.moved, self.report.declared) = (rehearsal.moved, self.declare_open);
         Ok(rehearsal.finish(clone))
     }

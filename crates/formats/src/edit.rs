@@ -253,6 +253,7 @@ pub fn edit_json(request: &Request) -> String {
         Request::Unpost { name } => op("unpost").field("name", name),
         Request::Shift => op("shift"),
         Request::Loosen => op("loosen"),
+        Request::RecordOrder { .. } => op("record_order"),
         Request::TakeBack { change } => op("takes_back").field("edit", &format!("{change:?}")),
         Request::Incidental => op("incidental"),
         Request::Gesture(Gesture { number, role }) => {

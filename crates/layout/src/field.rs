@@ -41,6 +41,9 @@ static PIPE: [Field; 7] =
 /// Texts that stored layouts can have, in the order of the mounts. Nothing writes them, and they still count in digests.
 pub const HIDDEN: [&str; 3] = ["\0start_on", "\0end_on", "\0sits_on"];
 
+/// Hidden numbers that record where a pipe's start, its end and a fitting came along the pipe that they were tied to.
+pub const RECORDED_RANKS: [&str; 3] = ["\0start_rank", "\0end_rank", "\0sits_rank"];
+
 pub(crate) fn is_hidden(name: &str) -> bool {
     HIDDEN.contains(&name)
 }
@@ -120,7 +123,13 @@ impl Field {
 
     /// Whether it is shown to nobody.
     pub fn is_hidden(&self) -> bool {
-        self.is_origin() || matches!(self, Self::Text(name) if is_hidden(name))
+        self.is_origin() || self.is_recorded_rank() || matches!(self, Self::Text(name) if is_hidden(name))
+    }
+
+    /// Whether it is one of the [ranks](RECORDED_RANKS) that authors record unasked.
+    #[inline]
+    pub fn is_recorded_rank(&self) -> bool {
+        matches!(self, Self::Number(name) if name.starts_with('\0') && RECORDED_RANKS.contains(&&**name))
     }
 
     /// Whether it is none of the standard ones.

@@ -20,7 +20,7 @@ pub use crate::checks::{CheckRecord, Compiled};
 pub use crate::curtains::{ABANDONED, CURTAIN, RAISED, withdrawal_of};
 pub use crate::edit::{LATEST_TIME, does_one_thing, is_name, op_priority, require, start_of};
 pub use crate::equation::{Form, Outcome, Slotted, Statement, check_term_count};
-pub use crate::field::{HIDDEN, PIPE_KIND, shorthand};
+pub use crate::field::{HIDDEN, PIPE_KIND, RECORDED_RANKS, shorthand};
 pub use crate::freezes::{Missing, Original, OriginalTie};
 pub use crate::keeps::{Slot, stands_for_write};
 pub use crate::names::ops_naming;
@@ -144,6 +144,8 @@ impl<'a> Raw<'a> {
         fn one_value_us() -> Option<u64> = one_value_us;
         /// Whether an edit that is made here may change an attribute's type.
         fn may_change_types() -> bool = may_change_types;
+        /// Whether an edit that is made here may write [`RECORDED_RANKS`].
+        fn may_record_ranks() -> bool = may_record_ranks;
         /// Whether a constraint or a check names it.
         fn is_named(attr: Attr) -> bool = is_named;
         /// Its write, if that makes it a source.

@@ -57,6 +57,9 @@ pub enum Request {
     Unpost { name: String },
     /// Has the edit end those pins of freezes' inputs whose ties are gone by its end. It moves nothing, and needs level 7.
     Loosen,
+    /// Records the order along those of some pipes that have several fittings or branches, where that is not yet done.
+    /// It moves nothing, and needs level 8.
+    RecordOrder { pipes: Vec<Id> },
 }
 
 impl Request {

@@ -159,6 +159,10 @@ impl Layout {
         outcome
     }
 
+    pub(crate) fn may_record_ranks(&self) -> bool {
+        !self.is_at_level_7
+    }
+
     /// Whether an edit that is made here may change an attribute's type.
     pub(crate) fn may_change_types(&self) -> bool {
         !(self.is_at_level_7 || self.keeps_types) || self.one_value_us.is_some()

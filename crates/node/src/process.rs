@@ -298,6 +298,7 @@ async fn serve(options: Options) -> Result<Ending> {
         tokio::spawn(crate::size::measure(node.clone()));
         tokio::spawn(crate::open_ends::declare(node.clone()));
         tokio::spawn(crate::sweeping::sweep(node.clone()));
+        tokio::spawn(crate::sweeping::record_order(node.clone()));
         tokio::spawn(crate::checkups::watch(node.clone()));
         let attend =
             rest_after.map(|_| axum::middleware::from_fn_with_state(node.clone(), crate::rest::attend));

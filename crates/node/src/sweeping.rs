@@ -1,4 +1,4 @@
-//! The arbiter's server clears up after large imports.
+//! The arbiter's server clears up after large imports, and records the order along piping that has none.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,6 +7,9 @@ use loft_api::{LOOK_INTERVAL_US, Sweeper};
 
 use crate::digest::inspect;
 use crate::process::Node;
+
+const SLICE_INTERVAL: Duration = Duration::from_millis(5);
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub async fn sweep(node: Arc<Node>) {
     let mut sweeper = Sweeper::default();
@@ -19,5 +22,24 @@ pub async fn sweep(node: Arc<Node>) {
         {
             tracing::debug!("clearing up after an import must wait: {problem:?}");
         }
+    }
+}
+
+/// Goes through the whole layout as soon as that is at level 8. After that it takes a slice at each look, for what an old
+/// program has tied offline.
+pub async fn record_order(node: Arc<Node>) {
+    let (mut slice, mut has_been_round) = (0, false);
+    loop {
+        let is_due = inspect(&node, |server| server.is_arbiter()).await == Some(true)
+            && !node.gate.guarded().is_archived;
+        let next = if is_due { crate::live::of(&node).record_order(slice).await } else { Ok(None) };
+        let pause = match next {
+            Ok(Some(next)) => {
+                (slice, has_been_round) = (next, has_been_round || next == 0);
+                if has_been_round { Duration::from_micros(LOOK_INTERVAL_US) } else { SLICE_INTERVAL }
+            }
+            Ok(None) | Err(_) => RETRY_INTERVAL,
+        };
+        tokio::time::sleep(pause).await;
     }
 }

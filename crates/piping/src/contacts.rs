@@ -106,6 +106,10 @@ impl Fitting {
     fn among(&self, own: &[&Pipe], pipe: &Pipe, alone: Contact) -> Contact {
         let sits_on_it = self.flow.is_some() && pipe.is_tied && pipe.held == [false; 2];
         let ends_inside = || pipe.line.0.iter().any(|&end| self.body.holds(end));
+        let meets_another = || {
+            let mut ends = pipe.line.0.iter().filter(|&&end| self.body.holds(end));
+            ends.any(|&end| own.iter().any(|it| it.is_centred && it.line.has(end)))
+        };
         match alone {
             // A drain may leave from inside a valve, but not the only pipe that the valve has.
             Contact::Joint(_) if !pipe.is_along && ends_inside() && self.legs(own.iter()) == 0 => {
@@ -113,6 +117,12 @@ impl Fitting {
             }
             Contact::Joint([start, end]) if sits_on_it && end - start > pipe.line.length() + ROUNDING => {
                 Contact::Doubt(Doubt::Overhang)
+            }
+            // A tee that has left its junction would take the wrong length off the branch.
+            Contact::Joint(_)
+                if self.flow.is_none() && !self.body.is_round && !pipe.is_centred && meets_another() =>
+            {
+                Contact::Doubt(Doubt::Junction)
             }
             _ if pipe.is_tied => alone,
             Contact::Joint(_) if self.body.is_cut_by(pipe.line) => self.in_line_untied(own, pipe, alone),

@@ -14,6 +14,7 @@ mod nearby;
 mod order;
 mod overlaps;
 mod problem;
+mod reversal;
 mod runs;
 mod tags;
 mod twins;
@@ -33,8 +34,9 @@ pub use self::geometry::{Area, Line, Point, ROUNDING};
 pub use self::list::problem_part_of;
 use self::nearby::Atlas;
 pub use self::nearby::{Nearby, Sort};
-pub use self::order::{Guest, out_of_order};
+pub use self::order::{Guest, filled_ranks, out_of_order};
 pub use self::problem::{CheckPiping, Problem, ProblemKind, Remedy};
+pub use self::reversal::TURNED_ROUND;
 pub use self::tags::TAGS;
 pub use self::upgrade::UPGRADE_REASON;
 
@@ -157,6 +159,15 @@ pub trait ShapePiping<'a> {
     /// Whether it is placed by both ends of a pipe, and so holds neither.
     fn rides_on(self, pipe: ShapeView) -> bool;
 
+    /// The pipe that a fitting [rides on](Self::rides_on).
+    fn pipe_ridden(self) -> Option<ShapeView<'a>>;
+
+    /// Whether it has [`TURNED_ROUND`].
+    fn is_turned_round(&self) -> bool;
+
+    /// Whether it is a fitting that differs from its mirror image, as a check valve does.
+    fn is_one_way(&self) -> bool;
+
     /// Whether a fitting is on another deck than a pipe, and is not tied to it.
     fn is_off_deck_of(&self, pipe: ShapeView) -> bool;
 }
@@ -206,6 +217,18 @@ impl<'a> ShapePiping<'a> for ShapeView<'a> {
 
     fn rides_on(self, pipe: ShapeView) -> bool {
         Plant::of(self.layout()).rides(self.slot(), pipe.slot())
+    }
+
+    fn pipe_ridden(self) -> Option<ShapeView<'a>> {
+        self.layout().shape_at(Plant::of(self.layout()).pipe_ridden(self.slot())?)
+    }
+
+    fn is_turned_round(&self) -> bool {
+        Plant::of(self.layout()).is_turned_round(self.slot())
+    }
+
+    fn is_one_way(&self) -> bool {
+        Plant::of(self.layout()).is_one_way(self.slot())
     }
 
     fn is_off_deck_of(&self, pipe: ShapeView) -> bool {

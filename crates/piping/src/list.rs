@@ -145,6 +145,6 @@ impl Plant<'_> {
         found.extend(self.unread_offset(shape).filter(is_new));
         self.find_overlaps(index, shape, found);
         found.extend(self.passages(shape));
-        found.extend(self.disorder(shape));
+        found.extend(self.disorder(shape).or_else(|| self.missed_turn(shape)));
     }
 }

@@ -2,14 +2,21 @@
 //!
 //! Each has a **rank**, and the ranks rise from the pipe's start to its end. A ripple moves guests and leaves their ranks, so
 //! two that it has led past each other are a problem, whoever made the edits and in whatever order they arrived.
+//! The edit that makes a guest [records](RECORDED_RANKS) one, where no file shows it and no freeze holds it. A [stated](RANKS)
+//! one takes its place.
 
-use loft_layout::raw::PIPE_KIND;
+use std::sync::LazyLock;
+
+use loft_layout::raw::{PIPE_KIND, RECORDED_RANKS};
+use loft_layout::{Field, MAX_LENGTH};
 use loft_solver::in_range;
 
 use crate::astray::ENDS;
 use crate::geometry::{ROUNDING, distance};
 use crate::joints::Part;
 use crate::{EndView, Plant, Problem, ProblemKind, RANKS, Remedy};
+
+static RECORDS: LazyLock<[Field; 3]> = LazyLock::new(|| RECORDED_RANKS.map(|it| Field::Number(it.into())));
 
 /// A fitting that sits on a pipe, or the end of a branch that can slide along it.
 #[derive(Clone, Copy)]
@@ -18,8 +25,39 @@ pub struct Guest<'a> {
     pub end: EndView<'a>,
     /// How far it is from the pipe's start.
     pub along: i64,
-    /// Its [rank](RANKS), if it has one.
+    /// Its rank, if it has one.
     pub rank: Option<i64>,
+    /// Whether that is [stated](RANKS), and not only recorded.
+    pub is_stated: bool,
+}
+
+impl Guest<'_> {
+    /// Its shape's slot, and the field that records its rank.
+    pub fn record(&self) -> (u32, Field) {
+        (self.end.part.shape, RECORDS[self.end.part.index].clone())
+    }
+}
+
+/// A rank for each of some places along a pipe. One that has none gets one between those of its neighbours, in proportion to
+/// where it is, so two people who each add a guest unseen agree.
+pub fn filled_ranks(places: impl Iterator<Item = (i64, Option<i64>)> + Clone) -> impl Iterator<Item = i64> {
+    let mut ahead = places.clone().filter_map(|(along, rank)| Some((along, rank?))).peekable();
+    let mut behind = None;
+    places.map(move |(along, rank)| {
+        if let Some(rank) = rank {
+            behind = ahead.next();
+            return rank;
+        }
+        let rank = match (behind, ahead.peek().copied()) {
+            (Some((from, low)), Some((to, high))) => {
+                low + (i128::from(high - low) * i128::from(along - from) / i128::from(to - from).max(1))
+                    as i64
+            }
+            (Some((at, rank)), None) | (None, Some((at, rank))) => rank + along - at,
+            (None, None) => along,
+        };
+        rank.clamp(-MAX_LENGTH, MAX_LENGTH)
+    })
 }
 
 /// The first two of a pipe's guests that stand against their ranks.
@@ -38,9 +76,12 @@ pub fn out_of_order<'a>(guests: &[Guest<'a>]) -> Option<[Guest<'a>; 2]> {
 }
 
 impl<'a> Plant<'a> {
-    fn rank_of(self, part: Part) -> Option<i64> {
-        let (_, attr) = self.raw().attr_named(part.shape, RANKS[part.index]).filter(|it| !it.0.is_text())?;
-        Some(self.solver().value(attr)).filter(|&rank| in_range(rank))
+    /// With whether it is stated.
+    fn rank_of(self, part: Part) -> Option<(i64, bool)> {
+        let number = |attr| Some(self.solver().value(attr)).filter(|&rank| in_range(rank));
+        let stated = self.raw().attr_named(part.shape, RANKS[part.index]).filter(|it| !it.0.is_text());
+        let recorded = || Some((number(self.raw().attr(part.shape, &RECORDS[part.index])?)?, false));
+        stated.and_then(|it| Some((number(it.1)?, true))).or_else(recorded)
     }
 
     /// One that was put on a pipe stays its guest while it is off it, so that it comes back to its place in the order.
@@ -68,9 +109,10 @@ impl<'a> Plant<'a> {
         shapes.sort_unstable();
         shapes.dedup();
         let guest = |part| {
-            let rank = self.rank_of(part);
+            let (rank, is_stated) = self.rank_of(part).unzip();
             ((rank.is_some() || !only_ranked) && self.is_guest(part, pipe)).then_some(())?;
-            Some(Guest { end: EndView { plant: self, part }, along: line.along(self.spot(part)?), rank })
+            let (end, along) = (EndView { plant: self, part }, line.along(self.spot(part)?));
+            Some(Guest { end, along, rank, is_stated: is_stated == Some(true) })
         };
         let mut guests =
             Vec::from_iter(shapes.into_iter().flat_map(|it| self.parts_of(it)).filter_map(guest));

@@ -32,7 +32,7 @@ pub enum ProblemKind {
     Loose,
     /// One pipe runs inside another, two fittings take up one stretch of a pipe, or a fitting may or may not be in a pipe.
     Overlap,
-    /// Two fittings or branches have changed places along a pipe.
+    /// Two fittings or branches have changed places along a pipe, or a pipe was turned round without one of its fittings.
     Order,
     /// A run passes through the shape that it leaves, and no check watches for that.
     Through,
@@ -81,7 +81,7 @@ pub enum Remedy {
     Undeclare(String),
     /// Mend the freeze with this name.
     Mend(String),
-    /// Give the guests of its pipe new [ranks](crate::RANKS).
+    /// Give the guests of its pipe new [ranks](crate::RANKS), or its fitting the pipe's [`TURNED_ROUND`](crate::TURNED_ROUND).
     Rank,
 }
 

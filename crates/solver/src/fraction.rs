@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 
 use num_integer::Integer;
 
-use crate::number::round;
+use crate::number::{half_root, round};
 
 /// A number of millimetres, as a fraction with a positive denominator.
 ///
@@ -128,10 +128,11 @@ impl Fraction {
 
     /// The square root, to the nearest micrometre with a tie going up, or `None` below zero.
     pub fn root(self) -> Option<Self> {
-        // In half micrometres, the root rounded down decides the nearest whole one.
-        let square = self.times(Self::whole(2000 * 2000))?;
-        let halves = square.numerator.div_euclid(square.denominator).checked_isqrt()?;
-        Some(Self { numerator: (halves + 1) / 2, denominator: 1000 })
+        let halves = self.times(Self::whole(2000 * 2000))?;
+        Some(Self {
+            numerator: half_root(halves.numerator.div_euclid(halves.denominator))?,
+            denominator: 1000,
+        })
     }
 
     /// The nearest multiple of a step, with a tie going up, or `None` for a step of zero.

@@ -50,3 +50,10 @@ pub(crate) fn round(numerator: i128, denominator: i128) -> i128 {
         }
     }
 }
+
+/// Half a square root, to the nearest with a tie going up. The root rounded down decides that. `None` below zero.
+#[inline]
+pub(crate) fn half_root(square: i128) -> Option<i128> {
+    let root = u64::try_from(square).map_or_else(|_| square.checked_isqrt(), |it| Some(it.isqrt().into()))?;
+    Some((root + 1) / 2)
+}

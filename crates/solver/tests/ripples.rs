@@ -118,10 +118,15 @@ impl Web {
             return steps
                 .push([constant, Term(1), Term(2), Term(3)].choose(&mut self.random).unwrap().clone());
         }
-        let step =
-            [Add, Add, Multiply, Divide, Min, Max, Negate, Abs].choose(&mut self.random).unwrap().clone();
+        let all = [Add, Add, Multiply, Divide, Min, Max, Negate, Abs, Square, Root];
+        let step = all.choose(&mut self.random).unwrap().clone();
         self.formula(depth - 1, steps);
-        if !matches!(step, Negate | Abs) {
+        // A root is mostly of a sum of squares.
+        if matches!(step, Root) && self.random.random_ratio(3, 4) {
+            steps.push(Square);
+            self.formula(0, steps);
+            steps.extend([Square, Add]);
+        } else if !matches!(step, Negate | Abs | Square | Root) {
             let depth = self.random.random_range(0..depth);
             self.formula(depth, steps);
         }

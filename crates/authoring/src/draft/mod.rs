@@ -8,6 +8,7 @@ mod curtain;
 mod define;
 mod freeze;
 mod naming;
+mod order;
 mod origin;
 mod post;
 mod removals;
@@ -29,6 +30,7 @@ use loft_solver::RelationId;
 use rustc_hash::FxHashMap;
 
 use self::naming::Exposed;
+pub use self::order::has_unrecorded_order;
 use self::removals::Doomed;
 use self::undo::Undo;
 
@@ -239,11 +241,13 @@ fn draft(
         held: Vec::new(),
         outset: request.is_shift().then(Outset::default),
     };
+    let retied = order::retied(draft.layout, request);
     let start = if request.takes_back() { Some(FIRST_OP_TAKING_BACK + start.unwrap_or(0)) } else { start };
     let outcome = start.into_iter().try_for_each(|at| draft.push(Op::Start { at }));
     let outcome = outcome.and_then(|()| draft.check_writer(request)).and_then(|()| draft.request(request, 0));
     let outcome = outcome.and_then(|()| draft.loosen()).and_then(|()| draft.note_shift());
-    let outcome = outcome.and_then(|()| draft.check_growth()).and_then(|()| draft.name_displaced());
+    let outcome = outcome.and_then(|()| draft.check_growth()).and_then(|()| draft.record_newcomers(&retied));
+    let outcome = outcome.and_then(|()| draft.name_displaced());
     let outcome = outcome.and_then(|()| draft.check_size()).and_then(|()| draft.check_thaw_is_alone());
     let outcome = outcome.and_then(|()| if keep { draft.note_heard(writer) } else { Ok(()) });
     if let Some(look) = rehearsal.filter(|_| outcome.is_ok()) {
@@ -305,6 +309,7 @@ impl Draft<'_> {
             Request::Mend { freeze } => self.mend(freeze),
             Request::Post { name, body } => self.post(name, body),
             Request::Unpost { name } => self.unpost(name),
+            Request::RecordOrder { pipes } => self.record_order_of(pipes),
             Request::Shift => Ok(()),
             Request::Loosen => {
                 self.loosens = true;

@@ -8,11 +8,12 @@ use loft_layout::{
 use rustc_hash::FxHashSet;
 
 use super::Delivery;
-use crate::Authoring;
 use crate::share::THING_WEIGHT;
+use crate::{Authoring, has_unrecorded_order};
 
 /// The [weight](crate::weight_of) of a load. A copy merges one in about 5 ms.
 pub const LOAD_WEIGHT: usize = 16_000;
+const PIPES_PER_RECORD: usize = LOAD_WEIGHT / 16;
 pub(super) const GESTURE: Gesture = Gesture { number: 0, role: Role::Do };
 
 fn packed((edit, _): (Edit, Request)) -> Load {
@@ -60,6 +61,15 @@ impl Rehearsal {
         self.note_outward(&authored.edit);
         self.last = Some((authored.edit, request));
         Ok(())
+    }
+
+    /// Makes the loads that record the order along its pipes, which is known only once all are tied.
+    pub fn record_order(&mut self, layout: &mut Layout) -> Result<(), Refusal> {
+        let own = layout.shapes().take_while(|_| layout.raw().may_record_ranks());
+        let due = own.filter(|&it| self.has_made(it.id()) && has_unrecorded_order(it));
+        let pipes = Vec::from_iter(due.map(|it| it.id()));
+        let mut loads = pipes.chunks(PIPES_PER_RECORD);
+        loads.try_for_each(|pipes| self.add(layout, vec![Request::RecordOrder { pipes: pipes.into() }]))
     }
 
     fn note_outward(&mut self, edit: &Edit) {

@@ -1,13 +1,13 @@
 //! Placing a symbol from the palette, and seating a fitting on a pipe.
 
 use loft_layout::{AttributeView, Id, Layout, Request, ShapeView, Value, attribute_name};
-use loft_piping::{ROUNDING, ShapePiping};
+use loft_piping::{ROUNDING, ShapePiping, TURNED_ROUND};
 
 use super::ports::is_tied;
 use crate::explain::Problem;
-use crate::facing::in_line;
+use crate::facing::{catching_up, in_line};
 use crate::figure::{Figure, SYSTEM, Symbol, axis_of, end_field, number, term, text};
-use crate::geometry::{AXES, Axis, Point, Rect, Side};
+use crate::geometry::{AXES, Axis, MM, Point, Rect, Side};
 use crate::pose::{FACING, FACINGS, Pose};
 use crate::rules::Rule;
 use crate::seat::{self, length_on};
@@ -85,7 +85,7 @@ impl Berth<'_> {
                 ties
             }
         };
-        ties[0].values.extend(values);
+        ties[0].values.extend(values.into_iter().chain(catching_up(fitting, self.pipe)));
         ties
     }
 
@@ -243,6 +243,8 @@ impl Editor {
                 .then(|| Pose::of(kind, figure.bounds().size().0, |_| "").facing(symbol)),
         };
         values.extend(facing.map(|facing| (FACING.into(), Value::Text(facing.into()))));
+        let turn = seat.as_ref().filter(|it| it.pipe.is_turned_round() && it.branch.is_none());
+        values.extend(turn.map(|_| (TURNED_ROUND.into(), Value::Number(MM))));
 
         let ties =
             seat.map(|seat| seat.ties(layout, &name, &figure, seat::formula(host))).unwrap_or_default();

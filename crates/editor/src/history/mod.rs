@@ -8,6 +8,7 @@
 mod bring_back;
 mod frames;
 mod known;
+mod renewals;
 mod revert;
 mod room;
 mod step;

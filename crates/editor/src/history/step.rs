@@ -28,6 +28,7 @@ impl Place {
 }
 
 /// An attribute that a step wrote, or that one of its constraints names.
+#[derive(Clone)]
 pub(super) struct Change {
     /// The id that its shape showed.
     pub shape: Box<str>,
@@ -100,6 +101,8 @@ pub struct Step {
     /// The checks that it added and removed.
     pub(super) checked: BTreeMap<Id, Piece>,
     pub(super) unchecked: BTreeMap<Id, Piece>,
+    /// The [seats](super::renewals) that it gave to old fittings before it moved them.
+    pub(super) renewals: super::renewals::Renewals,
 }
 
 /// The request that would make a shape as it is now.
@@ -156,6 +159,7 @@ impl Step {
                 | Request::Gesture(_)
                 | Request::Shift
                 | Request::Loosen
+                | Request::RecordOrder { .. }
                 | Request::TakeBack { .. }
                 | Request::Freeze { .. }
                 | Request::Thaw { .. }

@@ -71,7 +71,12 @@ impl Editor {
 
     /// Takes a step back, in the open step.
     fn revert(&mut self, host: &mut impl Host, step: &Step, role: Role) -> Result<Reversal, Refusal> {
-        let planned = self.reverse(host, step);
+        let mut planned = self.reverse(host, step);
+        if planned.as_ref().is_ok_and(|it| crate::items(&it.0).is_empty())
+            && let Some(rest) = step.after_renewals()
+        {
+            planned = self.reverse(host, &rest);
+        }
         // A trial may leave a shape in another slot.
         self.layout_changed(host.layout());
         let (request, reversal) = planned?;

@@ -5,9 +5,10 @@ use loft_piping::ShapePiping;
 use rustc_hash::FxHashSet;
 
 use super::Turn;
-use crate::facing::{Writes, pipes_of, writing};
+use crate::facing::{Writes, catching_up, pipes_of, turning_round, writing};
 use crate::figure::{Figure, Symbol, number, term, text};
 use crate::pose::{FACING, MIRRORED, Pose};
+use crate::seat::Seat;
 
 /// The writes that turn a shape's symbol, given its new size. A fitting always says which way it faces. What any other
 /// symbol would do unasked is left unsaid.
@@ -32,6 +33,21 @@ pub fn facing_writes(shape: ShapeView, turn: Turn, size: [i64; 2]) -> Writes {
     let is_reflected = (is_machine || symbol == Symbol::Valve) && pose.mirrored != before.mirrored;
     let mirrored = saying(MIRRORED, if pose.mirrored { "yes" } else { "" }).filter(|_| is_reflected);
     facing.into_iter().chain(mirrored).collect()
+}
+
+/// The write that says that a pipe is turned round, or a fitting with its pipe. One that is mirrored alone faces as it is meant to.
+pub fn round_write(
+    shape: ShapeView,
+    turn: Turn,
+    is_turned: impl Fn(ShapeView) -> bool,
+) -> Option<(String, Value)> {
+    let pipe = if Symbol::of(shape.kind()) == Symbol::Pipe { shape } else { shape.pipe_ridden()? };
+    let (_, is_reversed) = turn.axis(Figure::of(pipe.layout(), pipe).course());
+    is_reversed.then_some(())?;
+    match is_turned(pipe) {
+        true => turning_round(shape, !shape.is_turned_round()),
+        false => catching_up(shape, pipe).filter(|_| Seat::of(shape).is_some_and(|it| it.formula.is_some())),
+    }
 }
 
 /// What to say if a fitting would be turned across a pipe that is not among the turned shapes.

@@ -12,7 +12,7 @@ use loft_layout::{
 use loft_piping::OFFSETS;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::facing::facing_writes;
+use super::facing::{facing_writes, round_write};
 use super::halves::rounding_down;
 use super::motion::{SIZES, Turn};
 use crate::figure::{Figure, Symbol, axis_of, term};
@@ -237,6 +237,7 @@ impl Plan {
             fields.into_iter().map(|(field, value)| (term(shape, field), value.unwrap_or(Value::Absent))),
         );
         values.extend(facing_writes(shape, self.turn, [numbers[2].1, numbers[3].1]));
+        values.extend(round_write(shape, self.turn, |pipe| self.shapes.contains(&*pipe.name())));
     }
 
     /// What is wrong with the layout that the edit would leave, if anything is.

@@ -67,9 +67,10 @@ impl Ruler {
         let is_in_line = aside <= if is_spare { 1.0 } else { RADIUS + 0.002 }
             && !is_crossed
             && (shape.kind() == "tee" || flows_upright == is_upright);
-        // A pipe that is drawn from a flange starts at its middle.
+        // A pipe that is drawn from a flange starts at its middle. A spare one that merely lies across its end is not in it.
         let is_inside = aside < desk.of(fitting, ["h", "w"])[usize::from(is_upright)] / 2.0;
-        let starts_there = (aside < SLACK || is_inside && self.mounts.iter().any(|it| it == fitting))
+        let starts_there = (aside < SLACK && !is_spare
+            || is_inside && self.mounts.iter().any(|it| it == fitting))
             && [0.0, self.length].iter().any(|end| (along - end).abs() < SLACK);
         let (axis, middle) = (usize::from(is_upright), desk.of(fitting, ["cx", "cy"]));
         let [start, end] = [0.0, self.length].map(|end| self.at(end)[axis] - middle[axis]);

@@ -218,7 +218,10 @@ fn either_a_problem_is_listed_or_lengths_and_order_are_as_they_were_made() {
                 let (then, now) = (Desk::opening(&sound, 1).exported(), desk.exported());
                 let [gone, new] = [then.difference(&now), now.difference(&then)]
                     .map(|it| Vec::from_iter(it.cloned()).join("\n"));
-                panic!("seed {seed}, step {step}, by {acting:?}: {fault}\nwas\n{gone}\nis\n{new}")
+                let kept = Vec::from_iter(now.intersection(&then).cloned()).join("\n");
+                panic!(
+                    "seed {seed}, step {step}, by {acting:?}: {fault}\nwas\n{gone}\nis\n{new}\nbeside\n{kept}"
+                )
             });
             (measured, ordered) = (measured + lengths, ordered + pairs);
             (sound, before) = (desk.host.layout.clone(), after);

@@ -1,5 +1,8 @@
 //! A ripple never changes the order along a pipe without a problem.
 
+use loft_authoring::{Authoring, has_unrecorded_order};
+use loft_editor::Host;
+use loft_layout::{Layout, Request, Writer};
 use serde_json::json;
 
 use crate::desk::Desk;
@@ -20,6 +23,18 @@ fn plant(valve_at: i64) -> (Desk, [String; 4]) {
     desk.judge();
     desk.host.edits.clear();
     (desk, [main, valve, branch, tee])
+}
+
+/// The old valve and branch, as a cluster at level 7 has them.
+fn unrecorded() -> Desk {
+    let (mut desk, lines) = (two_pipes(&[]), [&OLD_VALVE[..], &OLD_BRANCH].concat().join("\n"));
+    let import = Request::Batch(loft_formats::read_layout(lines.as_bytes()).unwrap().edits);
+    let author = |layout: &mut Layout| layout.author(Writer::from_random(9), 0, &import);
+    desk.host.layout.authoring_at_level_7(true, author).unwrap();
+    assert!(has_unrecorded_order(desk.host.layout.shape("P").unwrap()));
+    desk.judge();
+    desk.editor.layout_reloaded(&desk.host.layout);
+    desk
 }
 
 impl Desk {
@@ -113,8 +128,8 @@ fn piping_from_an_earlier_release_is_watched_from_the_first_gesture_that_changes
         },
     ];
     for stretch in stretches {
-        let mut desk = two_pipes(&[&OLD_VALVE[..], &OLD_BRANCH].concat());
-        desk.host.edits.clear();
+        let mut desk = unrecorded();
+        desk.host.has_roots = false;
         desk.drag(&["P", "R"], [50.0, 50.0]);
         assert!(desk.written().iter().all(|it| !it.ends_with("rank")));
         stretch(&mut desk);
@@ -160,7 +175,7 @@ fn a_branch_that_slides_off_its_pipe_and_back_keeps_its_place_in_the_order() {
 fn an_undo_leaves_the_first_ranks_on_which_a_colleague_may_be_relying() {
     let mut ana = two_pipes(&[]);
     let lines = [&OLD_VALVE[..], &OLD_BRANCH].concat().join("\n");
-    let import = loft_layout::Request::Batch(loft_formats::read_layout(lines.as_bytes()).unwrap().edits);
+    let import = Request::Batch(loft_formats::read_layout(lines.as_bytes()).unwrap().edits);
     assert_eq!(ana.call("import", json!({"text": loft_formats::edit_json(&import)})), true);
     assert!(ana.set("P", "x2", "1100"));
     ana.host.edits.clear();
@@ -184,27 +199,26 @@ fn two_that_were_given_one_rank_are_told_apart_before_they_cross() {
 }
 
 #[test]
-#[should_panic(expected = "in silence")]
-fn a_script_is_watched_on_piping_that_has_no_ranks() {
+fn a_script_is_watched_on_piping_from_a_file() {
     let mut desk = two_pipes(&[&OLD_VALVE[..], &OLD_BRANCH].concat());
     desk.edit(json!({"op": "set", "values": {"P.x2": 2000}}));
     assert!(!desk.wrongs().is_empty(), "the valve has passed the branch in silence");
 }
 
 #[test]
-fn a_frozen_branch_that_has_no_rank_is_watched_by_a_check() {
+fn a_frozen_branch_from_a_file_is_watched() {
     let mut desk = two_pipes(&[&OLD_VALVE[..], &OLD_BRANCH].concat());
     desk.edit(json!({"op": "freeze", "freeze": "F", "shapes": ["R"]}));
     desk.judge();
     for (end, wrongs) in [("1100", 0), ("2000", 1), ("2100", 1), ("1000", 0), ("2000", 1)] {
         assert!(desk.set("P", "x2", end));
-        assert_eq!(desk.wrongs(), ["R has changed places on P"][..wrongs], "{end}");
+        assert_eq!(desk.wrongs(), ["R and V have changed places on P"][..wrongs], "{end}");
     }
+    assert_eq!((desk.call("acceptOrder", json!({"pipe": "P"})), desk.wrongs()), (json!(true), vec![]));
 }
 
 #[test]
-#[should_panic(expected = "in silence")]
-fn two_harmless_edits_that_cross_a_frozen_branch_with_no_rank_are_watched() {
+fn two_harmless_edits_that_cross_a_frozen_branch_from_a_file_are_watched() {
     let mut ana = two_pipes(&[&OLD_VALVE[..], &OLD_BRANCH].concat());
     ana.edit(json!({"op": "freeze", "freeze": "F", "shapes": ["R"]}));
     ana.judge();
@@ -216,4 +230,49 @@ fn two_harmless_edits_that_cross_a_frozen_branch_with_no_rank_are_watched() {
     let [valve, branch] = ana.mm(["V.cx", "R.x1"]);
     assert!(valve > branch);
     assert!(!ana.wrongs().is_empty(), "the valve has passed the branch in silence");
+}
+
+#[test]
+fn old_piping_is_recorded_though_it_is_frozen_and_nothing_shows_that_or_is_lost() {
+    let mut ana = unrecorded();
+    ana.edit(json!({"op": "freeze", "freeze": "F", "shapes": ["R"]}));
+    ana.judge();
+    ana.host.edits.clear();
+    let (mut ben, pipes) = (ana.colleague(), vec![ana.host.layout.shape("P").unwrap().id()]);
+    ben.edit(json!({"op": "set", "values": {"P.x2": 1100}}));
+    for desk in [&mut ana, &mut ben] {
+        let before = desk.exported();
+        desk.host.edit(&Request::RecordOrder { pipes: pipes.clone() }).unwrap();
+        desk.assert_exports(&before, "recorded");
+    }
+    ana.exchange(&mut ben);
+    assert_eq!([ana.told(), ben.told(), ana.wrongs()], [NOTHING; 3]);
+    ana.edit(json!({"op": "set", "values": {"P.x2": 2000}}));
+    assert_eq!(ana.wrongs(), ["R and V have changed places on P"]);
+}
+
+#[test]
+fn a_fitting_keeps_its_recorded_place_when_it_is_tied_again_unless_that_is_to_another_pipe() {
+    let mut desk = two_pipes(&[&OLD_VALVE[..], &OLD_BRANCH].concat());
+    let seat_on = |desk: &mut Desk, pipe: &str| {
+        let tie = |name: &str, axis: &str| {
+            let eq = format!("V.c{axis} := ({pipe}.{axis}1 + {pipe}.{axis}2) / 2 + V.d{axis}");
+            [
+                json!({"op": "remove", "constraint": name}),
+                json!({"op": "define", "constraint": name, "eq": eq}),
+            ]
+        };
+        desk.edit(json!({"op": "batch", "edits": ([tie("c1", "x"), tie("c2", "y")].concat())}));
+    };
+    desk.call("removeCheck", json!({"check": "k1"}));
+    desk.edit(json!({"op": "set", "values": {"P.x2": 2000, "V.dy": 0}}));
+    seat_on(&mut desk, "P");
+    assert_eq!(desk.wrongs(), ["R and V have changed places on P"]);
+    desk.edit(json!({"op": "set", "values": {"V.dx": 0, "V.dy": 400, "V.sits_on": "Q", "V.facing": "down"}}));
+    desk.pipe(&[[4000, 600], [3000, 600]]);
+    desk.leave_open();
+    seat_on(&mut desk, "Q");
+    assert!(desk.wrongs().iter().all(|it| !it.contains("places")), "{:?}", desk.wrongs());
+    desk.edit(json!({"op": "set", "values": {"V.dy": -300}}));
+    assert!(desk.wrongs().iter().any(|it| it.ends_with("changed places on Q")), "{:?}", desk.wrongs());
 }

@@ -212,14 +212,89 @@ fn a_drag_that_an_earlier_release_made_unseen_is_listed_once_its_seat_has_been_r
 }
 
 #[test]
-#[should_panic(expected = "against the flow")]
-fn a_check_valve_that_comes_back_after_a_colleagues_mirror_faces_as_it_did_along_its_pipe() {
-    let (mut ana, valve, mut ben) = seated(true);
-    assert!(ana.set(&valve, "valve_type", "check"));
-    ana.run("delete");
-    ana.exchange(&mut ben);
-    ben.turn_pipe("mirror-across");
-    ana.exchange(&mut ben);
-    ana.run("undo");
-    assert!(ana.text(&format!("{valve}.facing")) == "left" || !ana.wrongs().is_empty(), "against the flow");
+fn a_check_valve_that_has_missed_a_colleagues_mirror_is_listed_until_it_is_mirrored_or_accepted() {
+    for (case, mends) in (0..3).flat_map(|it| [(it, false), (it, true)]) {
+        let (mut ana, mut valve, mut ben) = seated(true);
+        assert!(ana.set(&valve, "valve_type", "check"));
+        (case < 2).then(|| ana.run("delete"));
+        ana.exchange(&mut ben);
+        ben.turn_pipe("mirror-across");
+        ana.host.now_us += 1_000_000;
+        match case {
+            0 => (ana.exchange(&mut ben), _ = ana.run("undo")).1,
+            1 => {
+                valve = ana.put("valve", [500, 0]);
+                assert!(ana.set(&valve, "valve_type", "check"));
+            }
+            _ => assert!(ana.set(&valve, "h", "50")),
+        }
+        ana.exchange(&mut ben);
+        let wrong = format!("P was turned round without {valve}, which may face against the flow");
+        assert_eq!(
+            (ana.text(&format!("{valve}.facing")), ana.wrongs()),
+            ("right".into(), vec![wrong.clone()])
+        );
+        for turn in ["clockwise", "clockwise", "mirror-across"] {
+            ana.turn_pipe(turn);
+            assert_eq!(ana.wrongs(), [&*wrong]);
+        }
+        ana.select(&[&valve]);
+        assert!(if mends {
+            ana.turn("mirror-across")
+        } else {
+            ana.call("acceptOrder", json!({"pipe": valve})) == true
+        });
+        assert_eq!(ana.wrongs(), NOTHING);
+        let added = ana.put("valve", [150, 0]);
+        assert!(ana.set(&added, "valve_type", "check"));
+        assert!(ana.wrongs().iter().all(|it| !it.contains("turned round")));
+    }
+}
+
+#[test]
+fn an_old_fitting_that_comes_back_onto_a_pipe_that_was_mirrored_without_it_is_listed() {
+    let mut desk = two_pipes(&OLD_VALVE);
+    let pieces = desk.host.layout.shape("V").unwrap().pieces();
+    desk.edit(json!({"op": "delete", "shape": "V"}));
+    desk.turn_pipe("mirror-across");
+    assert_eq!(desk.editor.bring_back(&mut desk.host, &pieces), NOTHING);
+    let wrong = ["P was turned round without V, which may be at its wrong end"];
+    assert_eq!((desk.cuts("P"), desk.wrongs()), (vec![670.0, 270.0], wrong.map(String::from).into()));
+    desk.turn_pipe("mirror-across");
+    desk.drag(&["V"], [-400.0, 0.0]);
+    assert_eq!((desk.cuts("P"), desk.wrongs()), (vec![270.0, 670.0], wrong.map(String::from).into()));
+    assert_eq!((desk.call("acceptOrder", json!({"pipe": "V"})), desk.wrongs()), (json!(true), vec![]));
+}
+
+#[test]
+fn a_move_that_renewed_a_seat_is_undone_though_a_colleague_has_stretched_the_pipe() {
+    let moves: [fn(&mut Desk); 3] = [
+        |desk| desk.drag(&["V"], [100.0, 0.0]),
+        |desk| desk.drag(&["V"], [500.0, 0.0]),
+        |desk| assert!(desk.set("V", "x", "100")),
+    ];
+    for (gesture, end) in moves.into_iter().flat_map(|it| [(it, "x1"), (it, "x2")]) {
+        let mut ana = two_pipes(&OLD_VALVE);
+        let mut ben = ana.colleague();
+        gesture(&mut ana);
+        ana.exchange(&mut ben);
+        assert!(ben.set("P", end, if end == "x1" { "-1000" } else { "2000" }));
+        ana.exchange(&mut ben);
+        let moved = ana.cuts("P");
+        assert_eq!(ana.run("undo"), json!(null));
+        assert_eq!((ana.cuts("P"), ana.wrongs()), (vec![270.0, 1670.0], vec![]));
+        assert_eq!((ana.run("redo"), ana.cuts("P")), (json!(null), moved));
+    }
+}
+
+#[test]
+fn a_tee_that_a_colleagues_turn_has_left_beside_its_junction_is_listed() {
+    let mut desk = two_pipes(&[
+        r#"{"shape":"R","kind":"pipe","x1":558,"y1":500,"x2":558,"bore":50,"start_open":"vent","end_on":"P"}"#,
+        r#"{"shape":"T","kind":"tee","x":435,"y":-65,"w":130,"h":130,"sits_on":"P"}"#,
+        r#"{"constraint":"c1","eq":"R.y2 = P.y1"}"#,
+        r#"{"constraint":"c2","eq":"T.cy = R.y2"}"#,
+        r#"{"constraint":"c3","eq":"T.cx = P.x1 + 500","adjust":["T.x"]}"#,
+    ]);
+    assert_eq!(desk.wrongs(), ["T lies over a joint of R"]);
 }

@@ -211,3 +211,29 @@ fn a_row_of_a_shape_that_came_from_another_layout_is_not_written_to_a_stranger()
     colleague(&mut layout, "T.part", "TK-1");
     assert_eq!(import(&mut layout, "parts.csv", &list).unwrap().updated, Some(0));
 }
+
+#[test]
+fn an_import_of_any_size_records_the_order_along_its_pipes_and_no_file_shows_that() {
+    for count in [1, 5_000] {
+        let run = |it: usize| {
+            let y = 1000 * it;
+            format!(
+                r#"{{"shape":"P{it}","kind":"pipe","y1":{y},"x2":1000,"y2":{y}}}
+                {{"shape":"R{it}","kind":"pipe","x1":600,"y1":{y},"x2":600,"y2":{}}}
+                {{"shape":"V{it}","kind":"valve","w":60,"h":40}}
+                {{"constraint":"a{it}","eq":"R{it}.y1 = P{it}.y1"}}
+                {{"constraint":"b{it}","eq":"V{it}.cx := (P{it}.x1 + P{it}.x2) / 2"}}
+                {{"constraint":"c{it}","eq":"V{it}.cy := P{it}.y1"}}
+                "#,
+                y + 500
+            )
+        };
+        let (mut layout, _) = open("runs.jsonl", String::from_iter((0..count).map(run)));
+        let file = export(&layout, Format::Jsonl, None);
+        assert!(!file.contains("rank") && export(&open("again.jsonl", &file).0, Format::Jsonl, None) == file);
+        let values = (0..count).map(|it| (format!("P{it}.x2"), Value::Number(2_000_000))).collect();
+        layout.author(Writer::from_random(5), 0, &Request::Set { values }).unwrap();
+        let problems = loft_piping::LayoutPiping::problems(&layout);
+        assert_eq!(problems.iter().filter(|it| it.kind == loft_piping::ProblemKind::Order).count(), count);
+    }
+}

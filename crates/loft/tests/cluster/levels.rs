@@ -417,3 +417,35 @@ fn hypot_is_refused_until_the_level_is_raised() {
     copy.save(formula);
     assert_eq!(copy.get("hypot.y"), 5);
 }
+
+#[test]
+fn the_order_along_old_piping_is_recorded_once_the_level_is_raised() {
+    let programs = Programs::new();
+    let cluster = programs.old_cluster(&["--sites", "1"]);
+    let mut copy = cluster.copy("a");
+    let edits = json!([
+        {"op": "create", "shape": "P", "kind": "pipe", "x2": 1000},
+        {"op": "create", "shape": "R", "kind": "pipe", "x1": 600, "x2": 600, "y2": 500},
+        {"op": "create", "shape": "V", "kind": "valve", "w": 60, "h": 40},
+        {"op": "define", "constraint": "c1", "eq": "R.y1 = P.y1"},
+        {"op": "define", "constraint": "c2", "eq": "V.cx := (P.x1 + P.x2) / 2"},
+        {"op": "define", "constraint": "c3", "eq": "V.cy := P.y1"},
+    ]);
+    copy.save(json!({"op": "batch", "edits": edits}));
+    copy.save(json!({"op": "freeze", "freeze": "F", "shapes": ["R"]}));
+    let output = |word| crate::access::run(&cluster.path(), &[word]);
+    let digest = |copy: &mut Copy| copy.sync().ask(json!({"op": "digest"}), "digest")["digest"].take();
+    eventually("all is judged", || !output("freezes").contains("pending"));
+    let (file, unrecorded) = (output("export"), digest(&mut copy));
+
+    ["a-1", "a-2", "a-3"].into_iter().for_each(|machine| _ = programs.install(machine, NEW));
+    assert!(Process::start(&mut order(&cluster, &["upgrade"])).wait());
+    let mut script = cluster.copy("a");
+    eventually("it is recorded", || digest(&mut script) != unrecorded);
+    assert_eq!(output("export"), file);
+    assert!(!output("activity").contains("rank"));
+    script.save(json!({"op": "set", "values": {"P.x2": 2000}}));
+    let problems = script.ask(json!({"op": "problems"}), "problems")["problems"].take();
+    assert!(problems.as_array().unwrap().iter().any(|it| it["name"] == "order:P"), "{problems}");
+    println!("{}", output("activity"));
+}

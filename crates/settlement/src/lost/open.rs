@@ -117,7 +117,7 @@ pub(super) fn watched_in(
         let shape = shape.resolve(here);
         let is_watched = shape.with_part(0) != here || returned.contains(&shape);
         returned.extend((restores && field.is_origin()).then_some(shape));
-        is_watched.then_some((priority, shape, field, value))
+        (is_watched && !field.is_recorded_rank()).then_some((priority, shape, field, value))
     })
 }
 

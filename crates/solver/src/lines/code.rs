@@ -6,7 +6,7 @@ use super::line::{MOST_SUM, REACH};
 use super::pool::Span;
 use super::program::{Monomial, Program, Then};
 use super::slots::{SCRATCH, STILL};
-use crate::number::round;
+use crate::number::{half_root, round};
 
 /// A slot plus something fixed, which is at most [`MOST_SUM`].
 #[derive(Clone, Copy, PartialEq, serde::Serialize, serde::Deserialize)]
@@ -41,10 +41,11 @@ enum End {
     Open,
     /// It is the numerator of the result, and what follows is the denominator.
     Above,
-    /// It goes in the next scratch slot. The last two are as in [`Then`], and `Clip` takes its sign from the slot before.
+    /// It goes in the next scratch slot. The last three are as in [`Then`], and `Clip` takes its sign from the slot before.
     Keep,
     Insist,
     Clip,
+    Root,
 }
 
 /// Adds to a sum a factor times two operands, whose product must leave `room` of its 128 bits.
@@ -113,6 +114,11 @@ impl Writer {
             (Then::Keep, None) => End::Keep,
             (Then::Insist, _) => End::Insist,
             (Then::Clip(_), _) => End::Clip,
+            (Then::Root, Some((square, UNIT))) => {
+                self.code.truncate(start);
+                return Some((half_root(square)?, UNIT));
+            }
+            (Then::Root, _) => End::Root,
         };
         self.end(start, constant, end);
         Some((1, Operand { slot: self.scratch.next()?, rest: 0 }))
@@ -185,7 +191,11 @@ fn run_in<const WIDE: bool>(code: &[Instruction], distances: &mut [i64], wide: &
             End::Above => above = std::mem::take(&mut sum),
             end => {
                 (sum != 0 || !matches!(end, End::Insist)).then_some(())?;
-                last = if matches!(end, End::Clip) && (sum < 0) != (last < 0) { 0 } else { sum };
+                last = match end {
+                    End::Clip if (sum < 0) != (last < 0) => 0,
+                    End::Root => half_root(sum)?,
+                    _ => sum,
+                };
                 if WIDE {
                     wide[scratch] = last
                 } else {

@@ -65,6 +65,8 @@ pub(super) enum Then {
     Insist,
     /// Makes it zero unless it has the sign of this register.
     Clip(u32),
+    /// Takes half its square root, rounded to the nearest.
+    Root,
 }
 
 /// A formula that is `(sum + gain × max(kink, 0)) / divisor` micrometres, whose registers are all terms.
@@ -126,7 +128,7 @@ impl Value {
 }
 
 impl Program {
-    /// `None` if the steps give no number, round or choose, or need constants of more than 64 bits.
+    /// `None` if the steps give no number, round, choose or take the root of a fraction, or need constants of more than 64 bits.
     fn new(steps: &[Step]) -> Option<Self> {
         let last = steps.iter().map(|step| if let Step::Term(index) = step { *index } else { 0 }).max()?;
         let mut program = Self { terms: last + 1, ..Self::default() };
@@ -181,7 +183,9 @@ impl Program {
             Step::Max => self.greater([stack.pop()?, stack.pop()?]),
             Step::Min => self.greater([stack.pop()?.negated()?, stack.pop()?.negated()?])?.negated(),
             Step::Abs => self.greater([stack.last()?.clone().negated()?, stack.pop()?]),
-            Step::Square | Step::Root | Step::Round | Step::SkipUnless { .. } | Step::Skip(_) => None,
+            Step::Square => self.times(stack.last()?.clone(), stack.pop()?),
+            Step::Root => self.root(stack.pop()?),
+            Step::Round | Step::SkipUnless { .. } | Step::Skip(_) => None,
             Step::AppendText(_) | Step::AppendTerm(_) | Step::AppendNumber => None,
         }
     }
@@ -253,6 +257,15 @@ impl Program {
             scale: factor.abs(),
             below,
         })
+    }
+
+    /// `None` unless the square is a whole number of square half micrometres.
+    fn root(&mut self, square: Value) -> Option<Value> {
+        const HALVES_SQUARED: i64 = 2_000 * 2_000;
+        (square.below == ONE && HALVES_SQUARED % square.scale == 0).then_some(())?;
+        let mut sum = scaled(&square.above, HALVES_SQUARED / square.scale)?;
+        self.make_room(&mut sum, square.scale);
+        Some(Value { above: product(1, self.op(sum, Then::Root), ONE), scale: 1_000, below: ONE })
     }
 
     /// Two values over one denominator.

@@ -1,0 +1,48 @@
+# Recording the order along a pipe
+
+## The problem
+
+Only the editor gave [ranks](a-seat-is-one-distance.md), as attributes. So a script or a published branch could lead a valve through a tee on imported or old piping with no problem, and a frozen shape could take no rank at all. Two expected-failure tests showed it.
+A fix had to leave stored values alone, give the same file after an export and an import, and cost a write or a move nothing.
+
+## Options
+
+None but the last was built, so they have reasons and no numbers.
+
+| option | outcome |
+|---|---|
+| list all piping whose order could change and has no ranks | needs no writes. But every old ship would get a problem for each main, and a script that imports and releases would be refused |
+| list it only once it has been disturbed, going by the times of writes | a block that is moved whole cannot be told from one that is stretched |
+| read the first order from the stale writes that followers keep | right just after an import, and wrong after the first move of a block |
+| every author ranks a pipe just before its edit changes the spacing | every write would walk all that it reaches. It also misses a ripple through a tie that its author had not seen |
+| imports write the attributes | an export and an import would differ, and so would a release's digest. A freeze still refuses them |
+| a post for each pipe | no file has it and no freeze holds it. But it takes over 128 bytes, and outlives its pipe |
+| **a hidden number on each guest, written by the edit that ties it** | chosen |
+
+Hidden attributes were there already, for origins. Files, releases, comparisons and the activity pass over them, freezes do not pin them, and they go with their shape. Only lost work had to learn to ignore these.
+The write is made where every request becomes an edit, so it holds for the editor, scripts, the API, branches, restores and take-backs alike. An edit with no definition looks at no pipe.
+
+- A turn removes and defines every tie. Recording afresh then would clear a standing problem, and never doing so would carry a rank over from another pipe. So a guest is new unless it was tied to that pipe when the edit began.
+- A large import ties a pipe's guests in different loads, so it records them in loads of their own at the end.
+- A pipe that is made with one guest records none, which spares most pipes of an import. Whoever adds the second records both.
+- Below level 8 nothing is recorded, since 0.5.0 would show the number. The arbiter's server goes through the layout when the level is raised, and then keeps looking at 1,024 shapes every 5 s, for what an old program tied offline. The digest of a live layout covers every write, so that changes it. Leaving these out of it would have hidden a copy that differs.
+
+A fitting that a script deletes and brings back is recorded where it lands, as a new one is.
+
+## A pipe that is turned round
+
+A facing and an old offset are in the ship's axes, so a fitting that missed a mirror of its pipe was wrong in silence.
+
+| option | outcome |
+|---|---|
+| a facing that is relative to the pipe | would put the valve right by itself. But `facing` is documented as a way in the ship, so a script that sets it, or a file that has it, would be overruled. It does nothing for an old offset |
+| the fitting notes the way that its pipe ran | one from an old release has no such note |
+| a restore compares the pipe's direction then and now | the inbox has only the fitting's pieces, and an unseen placement is no restore |
+| **the pipe and its fittings each count their reversals, modulo 2** | chosen. A fitting that has no count has missed them all, which is just right for an old one |
+
+It is listed, and not put right, since the count cannot say whether somebody meant it. A third case turned up while writing the test: a colleague's unseen resize restates the facing, and so undid the mirror. The count is now written with the facing and the sizes.
+Renewing an old seat would have cleared the problem by the next turn, so one that is in doubt is not renewed.
+
+## Undoing a move that renewed a seat
+
+Renewing outside the history, as a deletion does, would have stopped the undo of the import that made the fitting. So the step stays whole, and notes the first seat. If its old ties cannot come back, the rest is taken back to that seat.
