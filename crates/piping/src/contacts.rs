@@ -80,7 +80,9 @@ impl Fitting {
         }
         let leaving = (0..2).find(|&end| pipe.held[end] && body.is_left_by(line.starting_at(end)));
         // On a slope, a fitting that is off the centre line has been left behind.
-        let is_held_aside = pipe.is_along && pipe.is_tied && !body.is_round && line.heading().is_some();
+        let ends_inside = (0..2).any(|end| pipe.held[end] && body.holds(line.0[end]));
+        let is_held_aside =
+            pipe.is_along && pipe.is_tied && !ends_inside && !body.is_round && line.heading().is_some();
         Some(match leaving {
             Some(end) if !pipe.is_centred || !body.holds(line.0[end]) => at_end(end),
             _ if leaving.is_some() || is_in_line || is_held_aside => {
@@ -187,9 +189,10 @@ impl Plant<'_> {
         let area = self.line(pipe).map(|line| grown(line.bounds(), self.radius(pipe) + ROUNDING));
         let near = area.into_iter().flat_map(move |area| self.within(index, area, Sort::Pipe));
         near.filter(move |&other| other != pipe).filter_map(move |other| {
-            let at = self
-                .line(pipe)?
-                .shared_with(self.line(other)?, self.radius(pipe).min(self.radius(other)) / 2)?;
+            let (own, theirs) = (self.line(pipe)?, self.line(other)?);
+            let reach = self.radius(pipe).min(self.radius(other)) / 2;
+            let at = own.shared_with(theirs, reach).or_else(|| own.hiding(theirs, reach));
+            let at = at.or_else(|| theirs.hiding(own, reach))?;
             let is_joined = |one, other| self.parts_of(one).any(|end| self.is_joined_to(end, other));
             (!self.decks_differ(pipe, other) || is_joined(pipe, other) || is_joined(other, pipe))
                 .then_some((other, at))

@@ -132,6 +132,13 @@ impl Line {
         (gap <= (reach + ROUNDING).into() && to - from > i128::from(ROUNDING) + gap)
             .then(|| self.share(from + to, 2 * length))
     }
+
+    /// The middle of a short line that is never more than `reach` to one side of it, and runs beside it for over half that.
+    pub(crate) fn hiding(self, other: Self, reach: i64) -> Option<Point> {
+        let [[first, near], [last, far]] = other.0.map(|end| self.place(end));
+        let shared = first.max(last).min(self.length()) - first.min(last).max(0);
+        (near.abs().max(far.abs()) <= reach && shared > ROUNDING + reach / 2).then(|| other.share(1, 2))
+    }
 }
 
 /// A shape that is not a line.

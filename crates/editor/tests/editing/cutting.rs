@@ -108,11 +108,14 @@ pub fn judge(desk: &Desk, pipe: &str) -> Result<usize, String> {
     }
     let marks = [&[0.0], spans.as_flattened(), &[ruler.length]].concat();
     let gaps = marks.chunks(2).map(|gap| gap[1] - gap[0]);
-    let wanted = Vec::from_iter(gaps.filter(|&gap| gap >= 1.0 - 0.0005));
     let cuts = Vec::from_iter(desk.cuts(pipe).into_iter().filter(|&cut| cut >= 1.0));
-    match wanted.len() == cuts.len()
-        && wanted.iter().zip(&cuts).all(|(one, other)| (one - other).abs() < SLACK)
-    {
+    let from = |shortest: f64| Vec::from_iter(gaps.clone().filter(|&gap| gap >= shortest));
+    let is_cut = |wanted: &[f64]| {
+        wanted.len() == cuts.len() && wanted.iter().zip(&cuts).all(|(one, other)| (one - other).abs() < SLACK)
+    };
+    // On a slope, a gap within a rounding of the shortest piece may be one or not.
+    let wanted = from(1.0 - 0.0005);
+    match is_cut(&wanted) || !ruler.way.contains(&0.0) && is_cut(&from(1.0 + 0.0005)) {
         true => Ok(spans.len()),
         false => Err(format!("it is cut {cuts:?}, and not {wanted:?}")),
     }

@@ -298,3 +298,17 @@ fn a_tee_that_a_colleagues_turn_has_left_beside_its_junction_is_listed() {
     ]);
     assert_eq!(desk.wrongs(), ["T lies over a joint of R"]);
 }
+
+#[test]
+fn so_is_a_pipe_that_ends_deep_in_a_valve_off_its_centre_line_and_a_stub_that_another_pipe_hides() {
+    let mut desk = two_pipes(&[
+        r#"{"shape":"R","kind":"pipe","x1":200,"y1":60,"x2":320,"y2":60,"bore":50,"start_open":"vent"}"#,
+        r#"{"shape":"S","kind":"pipe","x1":600,"x2":630,"y2":8,"bore":50,"start_open":"vent","end_open":"vent"}"#,
+        OLD_VALVE[0],
+        OLD_VALVE[1],
+        OLD_VALVE[2],
+        r#"{"constraint":"c3","eq":"R.x2 = V.cx + 20"}"#,
+        r#"{"constraint":"c4","eq":"R.y2 = V.cy + 60"}"#,
+    ]);
+    assert_eq!(desk.wrongs(), ["S lies over P", "V lies over R, off its centre line"]);
+}

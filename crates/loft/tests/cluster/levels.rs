@@ -436,16 +436,15 @@ fn the_order_along_old_piping_is_recorded_once_the_level_is_raised() {
     let output = |word| crate::access::run(&cluster.path(), &[word]);
     let digest = |copy: &mut Copy| copy.sync().ask(json!({"op": "digest"}), "digest")["digest"].take();
     eventually("all is judged", || !output("freezes").contains("pending"));
-    let (file, unrecorded) = (output("export"), digest(&mut copy));
+    let (file, changes, unrecorded) = (output("export"), output("activity"), digest(&mut copy));
 
     ["a-1", "a-2", "a-3"].into_iter().for_each(|machine| _ = programs.install(machine, NEW));
     assert!(Process::start(&mut order(&cluster, &["upgrade"])).wait());
     let mut script = cluster.copy("a");
     eventually("it is recorded", || digest(&mut script) != unrecorded);
     assert_eq!(output("export"), file);
-    assert!(!output("activity").contains("rank"));
+    assert_eq!(output("activity"), changes);
     script.save(json!({"op": "set", "values": {"P.x2": 2000}}));
     let problems = script.ask(json!({"op": "problems"}), "problems")["problems"].take();
     assert!(problems.as_array().unwrap().iter().any(|it| it["name"] == "order:P"), "{problems}");
-    println!("{}", output("activity"));
 }
