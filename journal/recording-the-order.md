@@ -25,7 +25,8 @@ The write is made where every request becomes an edit, so it holds for the edito
 - A turn removes and defines every tie. Recording afresh then would clear a standing problem, and never doing so would carry a rank over from another pipe. So a guest is new unless it was tied to that pipe when the edit began.
 - A large import ties a pipe's guests in different loads, so it records them in loads of their own at the end.
 - A pipe that is made with one guest records none, which spares most pipes of an import. Whoever adds the second records both.
-- Below level 8 nothing is recorded, since 0.5.0 would show the number. The arbiter's server goes through the layout when the level is raised, and then keeps looking at 1,024 shapes every 5 s, for what an old program tied offline. The digest of a live layout covers every write, so that changes it. Leaving these out of it would have hidden a copy that differs.
+- Below level 8 nothing is recorded, since 0.5.0 would show the number. The arbiter's server goes through the layout when the level is raised, and then keeps looking at 1,024 shapes every 5 s, for what an old program tied offline.
+- The record was first part of the digest, like every other write. The test of what 0.5.0 stored then failed, rightly: its digest changed a second after the raise. So the digest leaves it out. The price is that two copies which differ in nothing else are not found to differ, which takes a fork.
 
 A fitting that a script deletes and brings back is recorded where it lands, as a new one is.
 

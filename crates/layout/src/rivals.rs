@@ -151,7 +151,7 @@ impl Layout {
         outcome
     }
 
-    /// Makes edits that change no attribute's type, and so mean the same at either level.
+    /// Makes edits that change no attribute's type and record no rank unasked, and so mean the same at either level.
     pub fn authoring_with_fixed_types<T>(&mut self, author: impl FnOnce(&mut Self) -> T) -> T {
         let before = std::mem::replace(&mut self.keeps_types, true);
         let outcome = author(self);
@@ -160,7 +160,7 @@ impl Layout {
     }
 
     pub(crate) fn may_record_ranks(&self) -> bool {
-        !self.is_at_level_7
+        !(self.is_at_level_7 || self.keeps_types)
     }
 
     /// Whether an edit that is made here may change an attribute's type.

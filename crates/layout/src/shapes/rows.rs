@@ -2,6 +2,7 @@
 
 use loft_solver::{Attr, BLOCK_SLOTS, Column, Entry};
 
+use crate::field::RECORDED_RANKS;
 use crate::{Layout, Priority};
 
 /// An attribute, with its write.
@@ -45,9 +46,12 @@ impl Layout {
         }
     }
 
-    /// Visits some shapes in order, each with its attributes in the order of [`attrs`](Self::attrs).
+    /// Visits some shapes in order, each with its attributes in the order of [`attrs`](Self::attrs). It leaves out the
+    /// recorded ranks, so that a stored layout has the same digest once a server has given it those.
     pub(crate) fn visit_rows(&self, shapes: &[u32], mut visit: impl FnMut(u32, &[Held])) {
         let mut rows = vec![Vec::new(); shapes.len().min(BLOCK_SLOTS)];
+        let ranks =
+            RECORDED_RANKS.map(|name| self.shapes.further_slot(name, false).map(|it| Column::new(it, false)));
         for shapes in shapes.chunks(BLOCK_SLOTS) {
             for (&shape, row) in shapes.iter().zip(&mut rows) {
                 row.clear();
@@ -57,6 +61,9 @@ impl Layout {
                 }));
             }
             self.visit_further(shapes, |position, entry @ Entry { column, moved: cell, .. }| {
+                if ranks.contains(&Some(column)) {
+                    return;
+                }
                 let (raw, priority) = self.write_of(entry);
                 rows[position].push(Held {
                     column: Some(column),

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::sync::mpsc::{self, TryRecvError};
 
+use loft_client::{Client, Options};
 use loft_wire::Level;
 use serde_json::json;
 use tempfile::TempDir;
@@ -441,8 +442,14 @@ fn the_order_along_old_piping_is_recorded_once_the_level_is_raised() {
     ["a-1", "a-2", "a-3"].into_iter().for_each(|machine| _ = programs.install(machine, NEW));
     assert!(Process::start(&mut order(&cluster, &["upgrade"])).wait());
     let mut script = cluster.copy("a");
-    eventually("it is recorded", || digest(&mut script) != unrecorded);
-    assert_eq!(output("export"), file);
+    let is_recorded = async || {
+        let mut client = Client::open(&cluster.file, "a", Options::default()).await.unwrap();
+        client.sync().await.unwrap();
+        !loft_authoring::has_unrecorded_order(client.layout().shape("P").unwrap())
+    };
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    eventually("it is recorded", || runtime.block_on(is_recorded()));
+    assert_eq!((output("export"), digest(&mut script)), (file, unrecorded));
     assert_eq!(output("activity"), changes);
     script.save(json!({"op": "set", "values": {"P.x2": 2000}}));
     let problems = script.ask(json!({"op": "problems"}), "problems")["problems"].take();
