@@ -184,6 +184,26 @@ fn so_do_two_offline_ties() {
     assert_eq!(changes.map(|it| yard.distance(it, "B")), [30, 5], "one is named for all of it");
 }
 
+/// A known issue.
+#[test]
+#[should_panic(expected = "one is named for all of it")]
+fn so_do_any_number_of_offline_edits() {
+    let mut yard = two_boxes();
+    let mut laptop = yard.live.clone();
+    let edits = Vec::from_iter((1..=50_000).map(|mm| {
+        let set = Request::Set { values: vec![("A.x".into(), Value::Number(mm * 1_000))] };
+        laptop.author(Writer::from_random(9), yard.tick(), &set).unwrap().edit
+    }));
+    let last = ChangeId(edits[edits.len() - 1].priority());
+    yard.play(1, REMOVE);
+    edits.into_iter().for_each(|edit| yard.take(edit));
+    yard.cut();
+    let question = Question { shape: Some("B".into()), ..Question::newest(2) };
+    let changes = yard.ask(|past| past.list(&question)).unwrap().changes;
+    let shifts = changes.iter().filter(|it| it.id == last).flat_map(|it| &it.shifts);
+    assert_eq!(Vec::from_iter(shifts.map(|it| it.distance)), [1_000], "one is named for all of it");
+}
+
 #[test]
 fn each_of_them_is_taken_back_by_its_own_share() {
     for (values, [first, second]) in
