@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use loft_authoring::{Author, Authoring, Restoring};
 use loft_layout::{
-    Edit, Gesture, Layout, Op, Request, Role, Ruling, Sight, Value, Writer, WrittenBy, format_mm,
+    Edit, Gesture, Layout, Op, Rejection, Request, Role, Ruling, Sight, Value, Writer, WrittenBy, format_mm,
 };
 use loft_settlement::lost::{Change, Closing, Entry, Grave, Key, Provisional, Row, Work};
 use loft_settlement::{Retention, Trailing};
@@ -479,21 +479,36 @@ fn a_ripple_through_a_tie_that_had_been_removed_gives_nothing_up_whoever_is_late
 }
 
 /// One step of a cut finds that Ben's edit has left Ana's write standing. The next brings one that had displaced it by then.
+/// A rejected lock may have named it in between.
 #[test]
 fn a_write_that_a_replay_finds_knowingly_displaced_is_not_lost() {
-    let mut office = Office::with(&[LINK]);
-    office.people[CY].is_away = true;
-    office.edit(ANA, "A.x 1");
-    office.settle();
-    office.edit(CY, "d: C.x = A.x; C.x 5");
-    office.edit(ANA, "remove c");
-    office.edit(BEN, "B.x 900");
-    office.share();
-    office.trailing.step(office.now_us, Some(Retention::ALL), &mut office.library).unwrap();
-    office.people[CY].is_away = false;
-    office.share();
-    office.cut(Ruling::default());
-    assert_eq!(office.recorded(), NONE);
+    for has_lock in [false, true] {
+        let mut office = Office::with(&[LINK]);
+        office.people[CY].is_away = true;
+        office.edit(ANA, "A.x 1");
+        office.settle();
+        office.edit(CY, "d: C.x = A.x; C.x 5");
+        if has_lock {
+            let mut unaware = office.people[ANA].layout.clone();
+            let lock = unaware.author(writer(3), office.now_us + 1, &request("e: A.x := 7")).unwrap().edit;
+            let mut ruling = Ruling::default();
+            ruling
+                .verdicts
+                .rejected
+                .extend(lock.definitions().map(|id| Rejection::forgotten(id, "e".into())));
+            office.trailing.note(&ruling);
+            office.trailing.add(lock);
+        }
+        office.edit(ANA, "remove c");
+        office.edit(BEN, "B.x 900");
+        office.share();
+        office.trailing.step(office.now_us, Some(Retention::ALL), &mut office.library).unwrap();
+        office.people[CY].is_away = false;
+        office.share();
+        office.cut(Ruling::default());
+        office.open.retain(|_, it| it.loser() != writer(3));
+        assert_eq!(office.recorded(), NONE);
+    }
 }
 
 #[test]

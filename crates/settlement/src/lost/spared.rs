@@ -156,6 +156,10 @@ impl Spared {
             }
             named.extend(self.places.extract_if(run, |_, _| true));
         }
+        // Such an edit gives nothing up, so the next may name the same writes.
+        if is_void && self.rules == Rules::Level8 {
+            self.places.extend(named.iter().cloned());
+        }
         self.displaced.extend(named.iter().filter(|_| !is_void).map(|it| it.0));
         for (priority, write) in still_sources(layout, deferred, edit.priority(), named, self.rules) {
             self.displaced.remove(&priority);
