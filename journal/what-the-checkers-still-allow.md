@@ -25,7 +25,7 @@ That found [one fault](bugs/a-verdict-that-came-back.md) in the product.
 
 | | allowance | why |
 |--:|---|---|
-| 1 | A definition may be misjudged if an identity was claimed again after its first edit had left the past | [Any other shared identity is now judged exactly](an-identity-for-neither.md). The past must have filled its budget between the two. None of 1,920 forking seeds needed it, and 228 had a shared identity |
+| 1 | A definition may be misjudged if an identity was claimed again after its first edit had left the past | [Any other shared identity is now judged exactly](an-identity-for-neither.md). The past must have filled its budget between the two. None of 1,920 forking seeds needed it, and 228 had a shared identity. That can be between two steps of one long cut, as in seed 2000641079, whose past had no budget. The check then needs the second edit, and not the first, to have been reported as belated |
 | 2 | Gone since 0.4.0: a clone could report `unknown` for its own definition that was gone | The record has every rejection |
 | 3 | After a fork, a copy may repeat a colleague's verdict, unchanged | The constraint goes out of sight and comes back, as promise 3 allows. Repeats had not been looked for at all |
 | 4 | A layout with both sides' batches is not compared with a rebuild until it is at rest | Promise 2: the second side arrives with the mending |

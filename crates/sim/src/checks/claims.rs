@@ -35,7 +35,8 @@ pub fn placed(history: &History, at_rest: &Layout, tally: &mut Tally) -> Checked
             matches!(op, Op::Create { kind, .. } if &**kind == RECEIPT) && at_rest.shape_with(id).is_none()
         };
         if places != made && places.iter().flat_map(Edit::parts).any(is_astray) {
-            let has_cause = oracle::may_have_dropped_one(history, &indexes);
+            let has_cause =
+                oracle::may_have_dropped_one(history, &indexes) || oracle::is_one_belated(history, &made);
             ensure!(has_cause, Check::Settlement, "the edits {indexes:?} are not in their places");
             tally.path("an identity was claimed again after its edit had left the past");
             placed.fixed.insert(priority);

@@ -117,6 +117,14 @@ pub fn may_have_dropped_one(history: &History, edits: &[usize]) -> bool {
     })
 }
 
+/// Whether some of these edits of one time were belated, and not all. The others had then left the past, if only between two
+/// steps of one cut.
+pub fn is_one_belated(history: &History, edits: &[Edit]) -> bool {
+    let all = history.rulings.iter().flat_map(|ruled| &ruled.ruling.belated);
+    let belated = Vec::from_iter(all.flat_map(|it| each_of(history, it)));
+    (1..edits.len()).contains(&edits.iter().filter(|it| belated.contains(it)).count())
+}
+
 /// An overdue edit may cost a replay, so none may be so without a cause. In a calm run, the only one is a cut that a `sync`
 /// asked for while the edit was on its way. A window of a few hundred bytes can also choke the links, and keep an edit
 /// from its batch for longer than the grace period.
