@@ -61,6 +61,7 @@ The test makes fittings whose sizes tell their length, lets two people paste, tu
 Beyond the test's 150 seeds, 499 and 729 failed, and both were first put down to the ruler. That was wrong for 499. A tee was put on a junction during an unseen turn, and came to rest 58 mm along the main from it. The branch then ended inside the tee, off its middle, and was cut by 65 mm with no problem. That is now listed.
 In 729 a spare flange lay across a pipe's open end, with no tie. The ruler took it for one that the pipe was drawn from.
 Six more failed among the next 3,000. In 1830 two turns at once left a pipe's end deep in a valve, beside its centre line, and the pipe was cut as if the valve sat on it. In 1504, 1779, 1860 and 2700 a stub of 24 to 30 mm lay wholly inside another pipe, at just over 1 in 5. Both kinds are now listed. In 1381 the ruler made a gap on a slope 0.9996 mm, and wanted a piece for it.
+Two failed among 2,000 more, both by the ruler. In 3297 it wanted a piece longer than its pipe. In 4352, which still fails, a pipe ends 0.046 mm inside the side of a valve, and is rightly cut at the face, which the ruler does not model.
 
 A tester then froze a branch of old piping, and the valve slid through it as before: a frozen shape cannot take a rank. A gesture that leads something past such a guest then added a broken check, which the recorded order has replaced. The same tester took back the first ranks, which had a row of their own in the activity, and so cleared a problem. They are now part of their gesture, and a take-back leaves them.
 
@@ -75,4 +76,14 @@ Processor time in milliseconds, natively in the test profile on a busy machine, 
 | level 7's | 0.12, 0.09, 0.09 | 9.9, 7.2, 7.1 | 45, 46, 45 | 31, 31, 31 |
 | with `hypot` | 0.19, 0.17, 0.21 | 16.1, 15.3, 15.3 | 45, 45, 45 | 31, 31, 31 |
 
-So a seat costs 1.3 µs more in each frame that moves it, and a pipe 5 to 8 µs at a drag's start and 4 to 6 at its drop. A root has no compiled line, and is evaluated by fractions for both coordinates. A line of its own, and skipping pipes that move whole, are the next steps. Neither has been tried.
+So a seat costs 1.3 µs more in each frame that moves it, and a pipe 5 to 8 µs at a drag's start and 4 to 6 at its drop. A root had no compiled line, and was evaluated by fractions for both coordinates.
+
+Three changes followed. They were timed in the same way on 5,000 pipes, but on another day and a busier machine, and not by turns. Each cell has three drags after a first.
+
+| change | a frame | its start | its drop |
+|---|---|---|---|
+| a root of a sum of squares is an instruction of a compiled line | 3.4, 3.1, 3.1 | 37, 31, 33 | 25, 26, 25 |
+| and the drop skips pipes whose guests all have ranks in order, and ties are walked once | 4.3, 4.2, 4.2 | 38, 37, 39 | 1.1, 1.0, 1.2 |
+
+The second row's frames run the same code as the first's, so they show the noise. Walking ties once gained nothing that could be seen through it, and the start has no hot spot.
+The start could skip those pipes too, now that the order is recorded, but it would have to find out first that no two guests have one rank, and that is the same walk. It is still ten times what it was.

@@ -2,7 +2,7 @@
 //!
 //! A newcomer gets one between those of its neighbours, in proportion to where it is, so two people who each add one unseen
 //! agree. So does a guest that is itself dragged past another. A ripple changes no rank, and is listed if it breaks their order.
-//! Piping from a file or an earlier release has none, and gets them, as it stood, from the first gesture that changes its spacing.
+//! Below level 8, piping from a file or an earlier release has none, and gets them, as it stood, from the first gesture that changes its spacing.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -120,6 +120,11 @@ impl Lineups {
     fn writes(&self, layout: &Layout, handled: Option<Id>) -> [Vec<(String, Value)>; 2] {
         let (mut first, mut changed) = (Vec::new(), Vec::new());
         for (&pipe, (before, was_in_order)) in &self.pipes {
+            let is_settled = before.iter().all(|it| it.rank.is_some() && Some(it.guest.0) != handled)
+                && before.is_sorted_by(Place::precedes);
+            if is_settled && !self.tied.contains(&pipe) {
+                continue;
+            }
             let guests = layout.shape_with(pipe).map(ShapePiping::guests).unwrap_or_default();
             let mut now = Vec::from_iter(guests.iter().map(Place::of));
             let is_as_before = |(now_at, then_at): (&Place, &Place)| {

@@ -51,19 +51,15 @@ impl Plant<'_> {
         indices.map(move |index| Part { shape, index })
     }
 
-    /// The other shapes in the constraints on one coordinate of a part, each with whether it may move that.
-    fn tied_on(self, part: Part, axis: usize) -> impl Iterator<Item = (u32, bool)> {
-        let (solver, own) = (self.solver(), self.raw().attr(part.shape, &part.position()[axis]));
-        let ties = own.into_iter().flat_map(|own| solver.constraints_at(own).map(move |con| (own, con)));
-        ties.flat_map(move |(own, con)| {
-            let moves = self.ties_to_another(con, own) && (part.is_end() || solver.adjustable(con) == 1);
-            let others = solver.terms(con).map(|term| solver.owner(term));
-            others.filter(move |&other| other != part.shape).map(move |other| (other, moves))
-        })
-    }
-
+    /// Whether a constraint that names another shape may move one coordinate of a part.
     pub(crate) fn holds_on(self, part: Part, host: u32, axis: usize) -> bool {
-        self.tied_on(part, axis).any(|tie| tie == (host, true))
+        let (solver, own) = (self.solver(), self.raw().attr(part.shape, &part.position()[axis]));
+        let holds = |own, con| {
+            (part.is_end() || solver.adjustable(con) == 1)
+                && solver.terms(con).take(solver.adjustable(con)).any(|term| term == own)
+                && solver.terms(con).any(|term| solver.owner(term) == host)
+        };
+        host != part.shape && own.is_some_and(|own| solver.constraints_at(own).any(|con| holds(own, con)))
     }
 
     /// A valve that rides up to the end of its pipe does not hold that end. All else that it is tied to and on does.
@@ -93,7 +89,11 @@ impl Plant<'_> {
 
     /// The other shapes in the constraints on a part's position.
     pub(crate) fn tied_to(self, part: Part) -> impl Iterator<Item = u32> {
-        (0..2).flat_map(move |axis| self.tied_on(part, axis)).map(|(other, _)| other)
+        let (solver, own) =
+            (self.solver(), part.position().iter().filter_map(move |it| self.raw().attr(part.shape, it)));
+        let terms =
+            own.flat_map(move |own| solver.constraints_at(own)).flat_map(move |con| solver.terms(con));
+        terms.map(move |term| solver.owner(term)).filter(move |&other| other != part.shape)
     }
 
     /// The shapes that a part is joined to: a constraint ties it to each, and it touches each.

@@ -103,8 +103,11 @@ impl<'a> Plant<'a> {
             return Vec::new();
         };
         let positions = ENDS.as_flattened().iter().filter_map(|field| self.raw().attr(pipe, field));
-        let terms =
-            positions.flat_map(|it| self.solver().constraints_at(it)).flat_map(|it| self.solver().terms(it));
+        // A seat names all four.
+        let mut ties = Vec::from_iter(positions.flat_map(|it| self.solver().constraints_at(it)));
+        ties.sort_unstable_by_key(|it| it.0);
+        ties.dedup();
+        let terms = ties.into_iter().flat_map(|it| self.solver().terms(it));
         let mut shapes = Vec::from_iter(terms.map(|it| self.solver().owner(it)).filter(|&it| it != pipe));
         shapes.sort_unstable();
         shapes.dedup();

@@ -107,7 +107,7 @@ pub fn judge(desk: &Desk, pipe: &str) -> Result<usize, String> {
         return Err(format!("its fittings overlap: {spans:?}"));
     }
     let marks = [&[0.0], spans.as_flattened(), &[ruler.length]].concat();
-    let gaps = marks.chunks(2).map(|gap| gap[1] - gap[0]);
+    let gaps = marks.chunks(2).map(|gap| gap[1].min(ruler.length) - gap[0].max(0.0));
     let cuts = Vec::from_iter(desk.cuts(pipe).into_iter().filter(|&cut| cut >= 1.0));
     let from = |shortest: f64| Vec::from_iter(gaps.clone().filter(|&gap| gap >= shortest));
     let is_cut = |wanted: &[f64]| {
