@@ -9,3 +9,8 @@
 **The fix.** From level 8, an edit with only rejected definitions leaves the replay's list as it was.
 
 **The test** is the second case of `a_write_that_a_replay_finds_knowingly_displaced_is_not_lost`.
+
+## A rank made it count
+
+Seed 1999155012 wanted a notice for a hidden rank on a deleted pipe. Nobody asks for those writes, so the product was right, and the plain rule now leaves them out too.
+Reading that showed a fault which the checker shared. An edit that ties something to a pipe also writes ranks, so it no longer passed for one with only definitions. If it was rejected its names still counted, and a later loss was silent. Both now pass over ranks. The test is `so_it_can_if_that_edit_has_recorded_the_order_along_a_pipe`.

@@ -433,6 +433,25 @@ fn a_write_that_only_a_rejected_definition_had_displaced_can_still_be_lost() {
 }
 
 #[test]
+fn so_it_can_if_that_edit_has_recorded_the_order_along_a_pipe() {
+    let mut office = Office::with(&[]);
+    office.people[CY].is_away = true;
+    office.edit(ANA, "A.x 1");
+    office.settle();
+    office.edit(CY, "A.x 2");
+    office.people[CY].is_away = false;
+    office.edit(ANA, "delete B");
+    office.edit(BEN, "c: A.x = B.x + 50");
+    let ops = &mut office.edits.last_mut().unwrap().0.ops;
+    let shape =
+        ops.iter().find_map(|op| if let Op::Define { shapes, .. } = op { Some(shapes[0]) } else { None });
+    let field = loft_layout::Field::Number(loft_layout::raw::RECORDED_RANKS[0].into());
+    let names = ops.iter().position(|op| matches!(op, Op::Names(_))).unwrap();
+    ops.insert(names, Op::Write { shape: shape.unwrap(), field, value: Value::Number(1) });
+    assert_eq!(office.recorded()[0], "Ana's A.x 1 to Cy");
+}
+
+#[test]
 fn so_it_can_to_a_write_from_before_that_definition() {
     for is_late in [false, true] {
         let mut office = Office::with(&[]);

@@ -24,6 +24,8 @@ pub fn losses(edits: &[&Edit], settled: &Layout, person: impl Fn(Writer) -> u64)
         let here = edit.priority();
         for (id, op) in edit.parts() {
             match op {
+                // Nobody has asked for it.
+                Op::Write { field, .. } if field.is_recorded_rank() => {}
                 Op::Write { shape, field, value } if shape.resolve(here).with_part(0) != here => {
                     let write = (id, value, edit.has_names());
                     let place = (person(edit.writer), field, handle(shape.resolve(here)));

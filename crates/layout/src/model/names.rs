@@ -120,7 +120,8 @@ impl<'a> Names<'a> {
     fn is_void(&self, edit: &Edit) -> bool {
         let is_rejected = |id| self.rulings.iter().any(|it| it.verdicts.rejection(id).is_some());
         let displaces = |(id, op): (Id, &Op)| match op {
-            Op::Write { .. } | Op::Delete { .. } => true,
+            Op::Write { field, .. } => !field.is_recorded_rank(),
+            Op::Delete { .. } => true,
             _ => op.subject().is_some() && !is_rejected(id),
         };
         edit.definitions().any(is_rejected) && !edit.parts().any(displaces)

@@ -13,7 +13,11 @@ use crate::notes::place_of;
 
 /// Whether an edit could displace something only by definitions, and all of those are rejected.
 pub(super) fn is_void(edit: &Edit, rejected: &BTreeSet<Id>) -> bool {
-    !edit.ops.iter().any(|op| matches!(op, Op::Write { .. } | Op::Delete { .. }))
+    let displaces = |op: &Op| match op {
+        Op::Write { field, .. } => !field.is_recorded_rank(),
+        _ => matches!(op, Op::Delete { .. }),
+    };
+    !edit.ops.iter().any(displaces)
         && edit.definitions().next().is_some()
         && edit.definitions().all(|id| rejected.contains(&id))
 }
