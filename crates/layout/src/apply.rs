@@ -108,19 +108,20 @@ impl Layout {
     /// A writer's times rise with its numbers, which is what makes identities unique. After a fork they need not, and a clone
     /// must still see its own next edit.
     pub(crate) fn is_new(&self, edit: &Edit) -> bool {
-        let last = self.writers.get(&edit.writer);
+        let last = self.writers.get(edit.writer);
         last.is_none_or(|last| edit.seq > last.seq && (edit.time > last.time || !self.has_identity_of(edit)))
     }
 
     /// Whether an edit is later than its writer's last, by both number and time.
     pub(crate) fn is_next(&self, edit: &Edit) -> bool {
-        self.writers.get(&edit.writer).is_none_or(|last| edit.seq > last.seq && edit.time > last.time)
+        self.writers.get(edit.writer).is_none_or(|last| edit.seq > last.seq && edit.time > last.time)
     }
 
     pub(crate) fn count_edit(&mut self, edit: &Edit) {
-        let last = self.writers.entry(edit.writer).or_default();
         // After a fork, the highest number and the latest time may be of different edits.
-        *last = Progress { seq: edit.seq.max(last.seq), time: edit.time.max(last.time), retired: false };
+        self.writers.update(edit.writer, |last| {
+            *last = Progress { seq: edit.seq.max(last.seq), time: edit.time.max(last.time), retired: false };
+        });
         self.latest_time = self.latest_time.max(edit.time);
     }
 

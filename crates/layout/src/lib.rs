@@ -149,7 +149,7 @@ pub struct Layout {
     rejections: BTreeMap<(Writer, Id), Rejection>,
     /// For each keep slot ever set, the removal or correction that set it last.
     slot_versions: rustc_hash::FxHashMap<loft_solver::Attr, Priority>,
-    writers: rustc_hash::FxHashMap<Writer, writers::Progress>,
+    writers: loft_table::Table<Writer, writers::Progress>,
     forgotten: forgotten::Forgotten,
     latest_time: u64,
     removed: removed::Removed,

@@ -6,7 +6,7 @@ impl Layout {
     pub(crate) fn mend(&mut self, mut rebuilt: Layout, may_replace: bool) -> bool {
         rebuilt.solve();
         self.solve();
-        for (&writer, progress) in self.writers.iter().filter(|(_, progress)| progress.retired) {
+        for (writer, progress) in self.writers.iter().filter(|(_, progress)| progress.retired) {
             rebuilt.retire(writer, progress.seq);
         }
         let differs = rebuilt.writers != self.writers || rebuilt.digest() != self.digest();

@@ -34,7 +34,7 @@ impl Sight {
     /// writer's edit, and counts as had.
     pub fn includes(&self, layout: &Layout, priority: Priority) -> bool {
         let is_edit =
-            || layout.writers.contains_key(&priority.writer()) || layout.forgotten.includes(priority);
+            || layout.writers.get(priority.writer()).is_some() || layout.forgotten.includes(priority);
         match self.times.get(&priority.writer()) {
             _ if self
                 .own
@@ -55,7 +55,7 @@ impl Layout {
     pub fn known_writers(&self) -> (Vec<(Writer, u64)>, u64) {
         let (forgotten, dropped_us) = self.forgotten.listed();
         let mut lasts = FxHashMap::from_iter(forgotten);
-        lasts.extend(self.writers.iter().map(|(&writer, progress)| (writer, progress.time)));
+        lasts.extend(self.writers.iter().map(|(writer, progress)| (writer, progress.time)));
         (lasts.into_iter().filter(|(writer, _)| !writer.is_reserved()).collect(), dropped_us)
     }
 
@@ -82,7 +82,7 @@ impl Layout {
 
     /// The edits that it has applied by now.
     pub fn sight(&self) -> Sight {
-        let times = self.writers.iter().map(|(&writer, progress)| (writer, progress.time)).collect();
+        let times = self.writers.iter().map(|(writer, progress)| (writer, progress.time)).collect();
         Sight { times: Arc::new(times), forgotten: self.forgotten.clone(), ..Sight::default() }
     }
 }

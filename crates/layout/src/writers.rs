@@ -50,7 +50,7 @@ pub struct Progress {
 
 impl Layout {
     pub(crate) fn progress(&self, writer: Writer) -> Progress {
-        self.writers.get(&writer).copied().unwrap_or_default()
+        self.writers.get(writer).unwrap_or_default()
     }
 
     /// The number of the writer's last applied edit, or 0.
@@ -65,7 +65,7 @@ impl Layout {
 
     /// Every writer, with the number and time of its last applied edit.
     pub fn last_edits(&self) -> impl Iterator<Item = (Writer, u64, u64)> {
-        self.writers.iter().map(|(&writer, progress)| (writer, progress.seq, progress.time))
+        self.writers.iter().map(|(writer, progress)| (writer, progress.seq, progress.time))
     }
 
     /// Whether the writer has been retired, and has made no edit since.
@@ -80,23 +80,20 @@ impl Layout {
     }
 
     pub(crate) fn forget_retired_if(&mut self, goes: impl Fn(Writer, Progress) -> bool) {
-        let retired =
-            self.writers.extract_if(|&writer, progress| progress.retired && goes(writer, *progress));
-        self.forgotten.extend(retired.map(|(writer, progress)| (writer, progress.time)));
+        let retired = self.writers.extract(|writer, progress| progress.retired && goes(writer, progress));
+        self.forgotten.extend(retired.into_iter().map(|(writer, progress)| (writer, progress.time)));
     }
 
     /// The writers, not yet retired, whose last edit is from before a time, each with that edit's number.
     pub fn idle_writers(&self, before_us: u64) -> Vec<(Writer, u64)> {
         let idle = self.writers.iter().filter(|(_, progress)| !progress.retired && progress.time < before_us);
-        let mut idle: Vec<_> = idle.map(|(&writer, progress)| (writer, progress.seq)).collect();
-        idle.sort_unstable();
-        idle
+        idle.map(|(writer, progress)| (writer, progress.seq)).collect()
     }
 
     /// Retires a writer unless it has got further, so the result is the same before and after its next edit.
     pub(crate) fn retire(&mut self, writer: Writer, seq: u64) {
-        if let Some(progress) = self.writers.get_mut(&writer) {
-            progress.retired |= progress.seq == seq;
+        if self.writers.get(writer).is_some_and(|progress| progress.seq == seq) {
+            self.writers.update(writer, |progress| progress.retired = true);
         }
     }
 

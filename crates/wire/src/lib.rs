@@ -46,7 +46,7 @@ pub use relay::{FromRelay, Tally, ToRelay, relay_path};
 pub use seals::Seals;
 pub use vector::{Position, StreamId, Vector, bounded_count, vector_steps};
 pub use writers::{
-    ByWriter, Forked, Last, Suspects, Suspicion, Writers, by_writer, long_print, print, prints, short_print,
+    ByWriter, Forked, Last, Suspects, Suspicion, Writers, long_print, print, prints, short_print,
 };
 
 /// The longest first frame that a server reads.

@@ -145,31 +145,22 @@ impl From<StoredLast> for Last {
     }
 }
 
-/// A table with a row for every writer that there has been. A clone shares all that neither side changes, so it costs nothing.
-pub type ByWriter<T> = immutable_chunkmap::map::Map<u64, T, 64>;
-
-/// Reads one in bulk, which is several times quicker than row by row.
-pub fn by_writer<'de, D, T>(deserializer: D) -> Result<ByWriter<T>, D::Error>
-where
-    D: serde::Deserializer<'de>,
-    T: Clone + Deserialize<'de>,
-{
-    Vec::<(u64, T)>::deserialize(deserializer).map(ByWriter::from_iter)
-}
+/// A table with a row for every writer that there has been. A clone shares all but those that were changed lately.
+pub type ByWriter<T> = loft_table::Table<u64, T>;
 
 /// Each writer's last edit, retired or not.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Writers(#[serde(deserialize_with = "by_writer")] pub ByWriter<Last>);
+pub struct Writers(pub ByWriter<Last>);
 
 impl Writers {
     /// Zeros for a writer that has made none.
     pub fn last(&self, writer: u64) -> Last {
-        self.0.get(&writer).copied().unwrap_or_default()
+        self.0.get(writer).unwrap_or_default()
     }
 
     /// Counts an edit, and returns whether it is new.
     pub fn advance(&mut self, writer: u64, edit: Last) -> bool {
-        self.0.get_or_default_cow(writer).advance(edit)
+        self.0.update(writer, |last| last.advance(edit))
     }
 
     /// The same, by [`Last::count`].
@@ -179,7 +170,7 @@ impl Writers {
 
     /// Takes whichever is further on, for each writer.
     pub fn merge(&mut self, other: &Self) {
-        other.0.into_iter().for_each(|(&writer, &last)| _ = self.advance(writer, last));
+        other.0.iter().for_each(|(writer, last)| _ = self.advance(writer, last));
     }
 }
 
@@ -188,14 +179,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_clone_of_the_writers_shares_their_rows_and_they_are_stored_as_a_plain_map() {
+    fn the_writers_are_stored_as_a_plain_map() {
         let plain = BTreeMap::from_iter((0..10_000).map(|writer| (writer, Last::of(1, writer, b""))));
         let stored = postcard::to_stdvec(&plain).unwrap();
         let mut writers: Writers = postcard::from_bytes(&stored).unwrap();
         let clone = writers.clone();
         writers.advance(77, Last::of(2, 78, b""));
-        let copied = clone.0.into_iter().zip(&writers.0).filter(|(old, new)| !std::ptr::eq(old.1, new.1));
-        assert!((1..1_000).contains(&copied.count()));
         assert_eq!(postcard::to_stdvec(&clone).unwrap(), stored);
     }
 

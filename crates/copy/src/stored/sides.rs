@@ -82,7 +82,7 @@ impl StoredCopy {
             acknowledged,
             written: std::cmp::max_by_key(self.feed.written, side.feed.written, |it| it.server_us),
         };
-        let lasts = lasts.0.into_iter().map(|(&writer, &last)| (Writer::from_random(writer), last)).collect();
+        let lasts = lasts.0.iter().map(|(writer, last)| (Writer::from_random(writer), last)).collect();
         let base = Base { vector, mended_upto: 0, lasts, snapshot: own.layout.live_checkpoint().into() };
         Some(self.owner.encode(
             [Entry::Base(base), Entry::Stretch(feed)].into_iter().chain(self.level.map(Entry::Level)),

@@ -16,7 +16,7 @@ impl Layout {
         let retired = [self.retired_beside(&other, own >= others), other.retired_beside(self, others >= own)];
         for (layout, retired) in [&mut *self, &mut other].into_iter().zip(retired) {
             let progress = |time| Progress { seq: 0, time, retired: true };
-            layout.writers.extend(retired.into_iter().map(|(writer, time)| (writer, progress(time))));
+            retired.into_iter().for_each(|(writer, time)| layout.writers.insert(writer, progress(time)));
         }
         let outcome = self.merge(&other.patch(Base::default()));
         self.forget_retired_if(|_, progress| progress.seq == 0);
@@ -32,14 +32,14 @@ impl Layout {
             things.chain(other.all_posts_under("").map(|it| it.id)).chain(definitions.iter().copied());
         // A ruling comes after the edits that it judges, and after those of the writers that it retires.
         let judged = definitions.iter().copied().filter(|&it| has_its_rulings && !other.is_unjudged(it));
-        let of_retired = things.filter(|it| has_its_rulings && !other.writers.contains_key(&it.writer()));
+        let of_retired = things.filter(|it| has_its_rulings && other.writers.get(it.writer()).is_none());
         let had = self.removed.listed().into_iter().chain(judged).chain(of_retired);
         let mut times = FxHashMap::<Writer, u64>::default();
         for (writer, time) in had.map(|it| (it.writer(), it.time())).chain(self.forgotten.listed().0) {
             let known = times.entry(writer).or_default();
             *known = time.min(self.latest_time).max(*known);
         }
-        times.retain(|writer, _| !self.writers.contains_key(writer));
+        times.retain(|writer, _| self.writers.get(*writer).is_none());
         times
     }
 }

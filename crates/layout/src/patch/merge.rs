@@ -72,11 +72,12 @@ impl Layout {
 
     fn merge_writers(&mut self, table: &Base) {
         for &(writer, progress) in &table.0 {
-            let held = self.writers.entry(writer).or_default();
-            // After a fork the higher number may have the earlier time. Going back could let an identity be made twice.
-            let time = progress.time.max(held.time);
-            *held = progress.max(*held);
-            held.time = time;
+            self.writers.update(writer, |held| {
+                // After a fork the higher number may have the earlier time. Going back could let an identity be made twice.
+                let time = progress.time.max(held.time);
+                *held = progress.max(*held);
+                held.time = time;
+            });
         }
     }
 

@@ -135,9 +135,7 @@ impl Layout {
     }
 
     fn writer_table(&self) -> Base {
-        let mut writers: Vec<_> = self.writers.iter().map(|(&writer, &last)| (writer, last)).collect();
-        writers.sort_unstable();
-        Base(writers)
+        Base(self.writers.iter().collect())
     }
 
     /// What a layout that has all of `base` needs in order to have all of this one too.

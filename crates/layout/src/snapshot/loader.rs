@@ -85,7 +85,7 @@ impl Loader {
         )?;
         let mut loader = Self::default();
         (loader.layout.latest_time, loader.lasts.latest_time) = (latest_time, latest_time);
-        loader.layout.writers = writers.into_iter().collect();
+        loader.layout.writers = writers.into();
         loader.layout.rejections = rejections.into_iter().map(|r| ((r.id.writer(), r.id), r)).collect();
         loader.layout.removed.extend(removed);
         Ok(loader)
@@ -198,7 +198,7 @@ impl Loader {
     pub fn finish(mut self) -> Layout {
         let Layout { rejections, writers, forgotten, .. } = &mut self.layout;
         rejections.keys().for_each(|key| self.lasts.note(key.1));
-        forgotten.extend(self.lasts.times.into_iter().filter(|(writer, _)| !writers.contains_key(writer)));
+        forgotten.extend(self.lasts.times.into_iter().filter(|(writer, _)| writers.get(*writer).is_none()));
         self.layout
     }
 }

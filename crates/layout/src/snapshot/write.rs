@@ -14,9 +14,7 @@ use crate::{Field, Id, Layout};
 
 impl Layout {
     pub(super) fn bookkeeping(&self, listed: impl Fn(&Progress) -> bool) -> Bookkeeping {
-        let mut writers: Vec<_> =
-            self.writers.iter().filter(|entry| listed(entry.1)).map(|(&w, &p)| (w, p)).collect();
-        writers.sort_unstable();
+        let writers = self.writers.iter().filter(|entry| listed(&entry.1)).collect();
         let rejections = self.rejections.values().cloned().collect();
         Bookkeeping { latest_time: self.latest_time, writers, rejections }
     }

@@ -70,7 +70,6 @@ pub(crate) struct Doubts {
     #[serde(skip)]
     mended_upto: u64,
     /// The batch that brought each writer's last edit.
-    #[serde(deserialize_with = "loft_wire::by_writer")]
     tips: ByWriter<Position>,
 }
 
@@ -84,11 +83,11 @@ impl Doubts {
         edit: &Entry,
     ) -> (bool, bool) {
         let time_us = Edit::heading(&edit.bytes).map_or(0, |(.., time_us)| time_us);
-        let last = writers.0.get_or_default_cow(edit.writer);
-        let is_later = time_us > last.time_us;
-        let is_new = last.count(Last::of(edit.seq, time_us, &edit.bytes), Edit::journal_slot(&edit.bytes));
+        let own = Last::of(edit.seq, time_us, &edit.bytes);
+        let (is_later, is_new) =
+            writers.0.update(edit.writer, |last| (time_us > last.time_us, last.count(own, Edit::journal_slot(&edit.bytes))));
         let is_proof = if is_new {
-            self.tips.insert_cow(edit.writer, at);
+            self.tips.insert(edit.writer, at);
             prints.add(edit);
             (!is_later).then_some(true)
         } else {
@@ -106,9 +105,9 @@ impl Doubts {
             || !other.vector.covers(&self.raised.vector);
         theirs.suspects.iter().for_each(|(&writer, &sign)| self.suspect(writer, sign));
         let lacks = |vector: &Vector, at: Position| vector.get(at.stream) < at.seq;
-        for (&writer, &their_tip) in &theirs.tips {
+        for (writer, their_tip) in theirs.tips.iter() {
             let (own, their) = (writers.last(writer), other.writers.last(writer));
-            let own_tip = self.tips.get(&writer).copied();
+            let own_tip = self.tips.get(writer);
             if lacks(vector, their_tip) && own_tip.is_some_and(|tip| lacks(&other.vector, tip)) {
                 // If its last edit there is one that was saved here too, it loses nothing by the merge. The audit makes sure.
                 if !prints.has(writer, their) {
@@ -120,7 +119,7 @@ impl Doubts {
                 is_doubtful = true;
             }
             if their.seq > own.seq {
-                self.tips.insert_cow(writer, their_tip);
+                self.tips.insert(writer, their_tip);
             }
         }
         is_doubtful
