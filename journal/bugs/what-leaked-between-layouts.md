@@ -18,4 +18,26 @@ All founders must come to one state, so the directory's record says which rule t
 
 **Left.** A sister that was made before level 7 keeps what it got. An administrator's backup has releases as they are stored.
 
-**Left.** A sister that 0.4.0 made still has those values. One edit that rewrites them looked simple. Dated now, it outranks every offline edit. Dated just after the release, it outranks the keeps of later removals, which rank beside the inherited writes, so shapes would jump. It needs an op that changes a write's value and not its priority.
+## Sisters that 0.4.0 made
+
+They still have those values. One edit that rewrites them looked simple, but a write has a rank as well as a value. All of this is from reading the code.
+
+| option | why not |
+|---|---|
+| One edit, dated now | It outranks every offline edit, and each follower that it writes becomes a source |
+| One edit, dated just after the release | It outranks the keeps of later removals, which rank beside the inherited writes, so shapes would jump |
+| An edit beside each inherited one | The same, among the writes of one import, which have one time |
+| Only what a formula computes, whose write has no say in the plan | It would pass the test, and leave every follower of a two-way tie |
+| Clear them when a backup is restored | It would pass the test too. A restore must keep the digest, and an upgrade in place would keep the values |
+| An op that changes a write's value and not its priority | Sound, for some sisters. See below |
+
+That op needs two things.
+
+**Which writes, and what values.** A follower's write is not dead: it shows again if an offline edit turns out to have removed its tie before the write that displaced it. So a write that showed in the release, and that the sister's own work has displaced, must stay.
+The sister's state cannot tell that from one that the release hid, and 0.4.0 did not note where the inheritance ends. Only the release can say. So for a sister whose release is gone, or that was restored into another cluster, as the test's is, no exact fix exists.
+
+**A way to travel.** A patch carries the writes whose priorities are news, and a merge keeps its own at equal priority. So a patched copy would differ for good. Patches, joins, snapshots, the past and the history's base would each need the rewriting as state of its own.
+
+For a sister whose release remains, that is a fix, and a large one. It was not built. It would not reach the sister's releases and backups, which never change, or anybody who has had a copy.
+
+**The way out** keeps the shapes' identities, which an import does not: release the sister, and make a layout from that. By hand, the test's sample then showed the same values, and its backup no longer had the hidden text.
