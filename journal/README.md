@@ -175,6 +175,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [What the record cost the main job](what-the-record-cost-the-main-job.md)
 - [What the fixes since 0.4.0 cost the main job](what-correctness-cost-the-main-job.md)
 - [What grew in a server](what-grew-in-a-server.md)
+- [A row for every run](a-row-for-every-run.md)
 - [Three things that a server cannot know](three-things-a-server-cannot-know.md)
 - [Limits that no fix removes](limits-that-no-fix-removes.md)
 - [Three notices that were wrong](three-notices-that-were-wrong.md)

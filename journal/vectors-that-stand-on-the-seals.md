@@ -23,7 +23,7 @@ With the ledger's folding taken out, that count is 1,814,151 against 52,292. On 
 | A request for a gap had two whole vectors: 800 kB after a year, for each lost packet | From level 8 it leaves out sealed streams. One for a trailing copy's batches names only the streams that it wants |
 | Each tick went through the log's floor, and each trimming listed every stream as missing again | Only what is beyond the trailing copy, and what has gone since the last |
 | Marks that were read from a trimmed log lacked the oldest streams, so could stand on nothing | They are given the streams that have left the log |
-| `Ledger::writers` and `Doubts::tips`, a row for each run of a client, were cloned on the engine's thread for each checkpoint, patch and relay | A persistent map, `immutable-chunkmap`, with the same bytes. `imbl` has another licence, and `rpds` a node for each row |
+| `Ledger::writers` and `Doubts::tips`, a row for each run of a client, were cloned on the engine's thread for each checkpoint, patch and relay | A persistent map, `immutable-chunkmap`, with the same bytes. `imbl` has another licence, and `rpds` a node for each row. [A table of our own](a-row-for-every-run.md) has since replaced it |
 | The history built three sets of every stream each second, under its lock | One look-up for each, and sets only of those that are not whole |
 
 **What still grows,** off an edit's path: a checkpoint, a start, a patch, and the layouts' own tables of writers. Three things are on the engine's thread, and rare:
