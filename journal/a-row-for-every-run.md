@@ -36,4 +36,4 @@ A whole node with that folder and ten shapes, four seconds after it served, in t
 | resident heap then, MB | 9 to 10 | 178 to 185 | 129 to 152 |
 
 **That still misses.** The bound allows 55 MB, and the lists alone have 51. The main job was not run again, and the time for an edit was not measured.
-To meet it, the lists must be packed or share their keys, the two layouts must share one, and the scrub must read a checkpoint without its tables.
+A last edit has since gained 8 bytes, which adds 3 MB. To meet it, the lists must be packed or share their keys, the two layouts must share one, and the scrub must read a checkpoint without its tables.

@@ -165,7 +165,7 @@ impl Writers {
 
     /// The same, by [`Last::count`].
     pub fn count(&mut self, writer: u64, edit: Last, slot: Option<usize>) -> bool {
-        self.0.get_or_default_cow(writer).count(edit, slot)
+        self.0.update(writer, |last| last.count(edit, slot))
     }
 
     /// Takes whichever is further on, for each writer.

@@ -84,8 +84,9 @@ impl Doubts {
     ) -> (bool, bool) {
         let time_us = Edit::heading(&edit.bytes).map_or(0, |(.., time_us)| time_us);
         let own = Last::of(edit.seq, time_us, &edit.bytes);
-        let (is_later, is_new) =
-            writers.0.update(edit.writer, |last| (time_us > last.time_us, last.count(own, Edit::journal_slot(&edit.bytes))));
+        let (is_later, is_new) = writers.0.update(edit.writer, |last| {
+            (time_us > last.time_us, last.count(own, Edit::journal_slot(&edit.bytes)))
+        });
         let is_proof = if is_new {
             self.tips.insert(edit.writer, at);
             prints.add(edit);
