@@ -598,7 +598,7 @@ paths:
     get:
       operationId: getBom
       summary: The bill of materials or the cut list
-      description: A pipe's length is less the fittings on it. A region has the shapes whose middles are in it.
+      description: A pipe's length is less its fittings, and with a specification less its take-outs and gaps too. A region has the shapes whose middles are in it.
       parameters:
         - { name: release, in: query, description: Count this release., schema: { type: string } }
         - { name: since, in: query, description: Give the difference from this release., schema: { type: string } }
@@ -624,6 +624,72 @@ paths:
             text/csv: {}
             application/json:
               schema: { type: object, required: [rows], properties: { rows: { type: array, items: { type: object } } } }
+        default: { $ref: "#/components/responses/Refused" }
+
+  /specs:
+    get:
+      operationId: listSpecs
+      summary: The specifications, with their rows
+      description: To add or replace one, import it with `spec`.
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/sync"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: By name. One that pipes name and that has not been imported has no rows.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [specs, pipes_without, turned_off]
+                properties:
+                  specs:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, pipes, rows]
+                      properties:
+                        name: { type: string }
+                        pipes: { type: integer, description: How many pipes name it. }
+                        rows:
+                          type: array
+                          items: { type: object, description: "Its `bore`, each column that it has, and whether it is `frozen`." }
+                  pipes_without: { type: integer, description: How many pipes name none. }
+                  turned_off:
+                    type: array
+                    description: What the layout has attributes for, from before 0.6.0, that do not count.
+                    items: { enum: [heights, specs] }
+        default: { $ref: "#/components/responses/Refused" }
+
+  /specs/{name}:
+    get:
+      operationId: exportSpec
+      summary: A specification, as a list that an import takes
+      parameters:
+        - { name: name, in: path, required: true, schema: { type: string } }
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/sync"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The list.
+          content: { text/csv: {} }
+        default: { $ref: "#/components/responses/Refused" }
+
+  /turn-on/{what}:
+    post:
+      operationId: turnOn
+      summary: Have heights or specifications count, for good, in a layout that had their attributes before 0.6.0. For editors
+      parameters:
+        - { name: what, in: path, required: true, schema: { enum: [heights, specs] } }
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: It is saved.
+          content:
+            application/json:
+              schema: { type: object, required: [event, edit], properties: { event: { const: saved }, edit: { type: string } } }
         default: { $ref: "#/components/responses/Refused" }
 
   /snapshot:
@@ -654,6 +720,10 @@ paths:
           description: Any text that is new for each import, and the same for its repeats.
           schema: { type: string, minLength: 1 }
         - { name: name, in: query, description: "The file's name, whose extension may tell its kind.", schema: { type: string } }
+        - name: spec
+          in: query
+          description: Read the file as the specification with this name, which it replaces. The report has, as `rows`, how many that has and how many have changed.
+          schema: { type: string }
         - { name: scale, in: query, description: "For a drawing, millimetres to a pixel.", schema: { type: number, default: 1 } }
         - { name: at, in: query, description: "For a drawing, where its origin goes, as `X,Y`.", schema: { type: string } }
         - name: again
@@ -1395,7 +1465,7 @@ components:
       required: [name, kind, shapes, message]
       properties:
         name: { type: string, description: What a release accepts it by., examples: ["check:k1"] }
-        kind: { enum: [check, waiting, slope, error, unset, twin, negative, flat, branch, fitting, loose, overlap, order, through, double, tag, breach] }
+        kind: { enum: [check, waiting, slope, error, unset, twin, negative, flat, branch, fitting, loose, overlap, order, through, double, tag, breach, system, height, spec, joint, short, recut] }
         freeze: { type: string, description: The freeze that is breached. }
         check: { type: string, description: The check that is broken. }
         constraint: { type: string, description: The constraint that waits. }
@@ -1679,6 +1749,7 @@ components:
         sites: { type: array, items: { type: string }, description: The sites that each computed both hashes. }
         where: { type: string, description: "The query for its shapes, unless it has all." }
         exact: { type: boolean, description: "Without it, the release is older than 0.5.0, and its query rounds a text to 0.001 to compare it with a number." }
+        allowances: { type: boolean, description: "Without it, the release is older than 0.6.0, and its bills have no column of that name." }
         doubt: { type: string, description: A sentence about a name in that query that was perhaps misspelt. }
         digest: { type: string, description: The BLAKE3 hash of its layout file. }
         state: { type: string, description: "The hash of its whole state, priorities included." }

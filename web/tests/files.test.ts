@@ -140,7 +140,7 @@ scenario("exports a bill of materials and sheets", { layout }, async ({ ann }) =
   await ann.the("export-by").fill("id");
   const [name, bill] = await exported(ann);
   assert.equal(name, "main-bom.csv");
-  assert.match(bill, /^id,kind,part,bore,quantity,length_mm\r\nA,box,,,1,\r\n/);
+  assert.match(bill, /^id,kind,part,bore,quantity,length_mm,allowances\r\nA,box,,,1,,\r\n/);
   await ann.choose("export");
   await ann.the("export-format").selectOption("pdf");
   await ann.the("export-paper").fill("A4");

@@ -168,6 +168,7 @@ pub async fn snapshot(State(live): State<Live>, call: Call) -> Result<Response, 
 pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap, body: Body) -> Answer {
     call.user.require(Role::Editor)?;
     let name = call.take_text("name")?.unwrap_or_default();
+    let spec = call.take_text("spec")?;
     let (scale, at) = (take(&mut call, "scale")?.unwrap_or_default(), take(&mut call, "at")?);
     let (again, overwrite) = (call.take_flag("again")?, call.take_flag("overwrite")?);
     let encoding = take(&mut call, "encoding")?.unwrap_or_default();
@@ -188,6 +189,7 @@ pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap
     if declare_open {
         request.update(b"declare_open");
     }
+    spec.iter().for_each(|name| _ = request.update(name.as_bytes()));
     let (file, size_bytes) = receive(&mut call, &headers, body, &mut request).await?;
 
     let fingerprint = expected.as_deref().and_then(|it| it.split('-').next());
@@ -197,7 +199,10 @@ pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap
     let most_returned = if size_bytes <= MOST_BYTES_RETURNED { most_returned } else { 0 };
     let drafting = async {
         let turn = IMPORT_TURN.acquire().await;
-        let read = move || (Incoming::read(name.as_ref(), size_bytes, file, options), turn);
+        let read = move || match spec {
+            Some(spec) => (Incoming::read_spec(&spec, file, encoding), turn),
+            None => (Incoming::read(name.as_ref(), size_bytes, file, options), turn),
+        };
         let failed = |_| Problem::unavailable("the file could not be read");
         let (incoming, turn) = tokio::task::spawn_blocking(read).await.map_err(failed)?;
         let is_list = incoming.as_ref().is_ok_and(Incoming::is_list);

@@ -55,7 +55,7 @@ fn known(layout: &Layout, name: String) -> Result<String, Problem> {
     layout.freeze(&name).ok_or_else(|| unknown("freeze", &name)).map(|_| name)
 }
 
-async fn make(
+pub(crate) async fn make(
     live: Live,
     mut call: Call,
     plan: impl FnOnce(&Layout) -> Result<Request, Problem> + Send + 'static,

@@ -23,6 +23,7 @@ mod problem;
 mod publishing;
 mod reads;
 mod routes;
+mod specs;
 mod turns;
 mod writers;
 

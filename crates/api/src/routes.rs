@@ -47,6 +47,9 @@ pub fn router(live: Live, cluster: &ClusterFile, others: Router) -> Router {
             get(publishing::compare).put(branches::create).delete(branches::discard),
         )
         .route("/layouts/{layout}/branches/{name}/publish", post(publishing::publish))
+        .route("/layouts/{layout}/specs", get(crate::specs::list))
+        .route("/layouts/{layout}/specs/{name}", get(crate::specs::export))
+        .route("/layouts/{layout}/turn-on/{what}", post(crate::specs::turn_on))
         .route("/layouts/{layout}/export", get(files::export))
         .route("/layouts/{layout}/snapshot", get(files::snapshot))
         .route("/layouts/{layout}/import", post(files::import))

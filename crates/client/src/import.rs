@@ -135,7 +135,13 @@ impl Import {
         Ok(Import { path: path.to_owned(), file })
     }
 
-    /// Whether it is a part list.
+    /// Reads a list that is to be the specification with a name.
+    pub fn read_spec(path: &Path, name: &str, encoding: loft_exchange::Encoding) -> Result<Import> {
+        let read = || anyhow::Ok(Incoming::read_spec(name, File::open(path)?, encoding)?);
+        Ok(Import { path: path.to_owned(), file: read().with_context(|| cannot_import(path))? })
+    }
+
+    /// Whether it is a part list or a specification.
     pub fn is_list(&self) -> bool {
         self.file.is_list()
     }

@@ -38,7 +38,10 @@ fn calls_for_renewal(event: &Event) -> bool {
 fn is_always_live(request: &Request) -> bool {
     match request {
         Request::Batch(items) => !items.is_empty() && items.iter().all(is_always_live),
-        _ => matches!(request, Request::Post { .. } | Request::Unpost { .. } | Request::Close { .. }),
+        _ => matches!(
+            request,
+            Request::Post { .. } | Request::Unpost { .. } | Request::Close { .. } | Request::TurnOn(_)
+        ),
     }
 }
 

@@ -120,6 +120,16 @@ impl Editor {
         if field == LENGTH && host.layout().shape(&shape).is_some_and(|it| it.measured_between().is_some()) {
             return self.set_length(host, &shape, typed);
         }
+        let selected =
+            self.selection.only(host.layout()).filter(|it| it.name() == shape && it.kind() == "pipe");
+        let end = loft_piping::HEIGHTS[..2].iter().position(|it| *it == field).filter(|_| selected.is_some());
+        if let Some(end) =
+            end.filter(|_| host.layout().reads(loft_layout::Reading::Heights) && parse_length(typed).is_ok())
+        {
+            let sight = self.history.end_typing();
+            self.history.enter(sight);
+            return self.set_height(host, Some(end == 1), typed);
+        }
         self.set_value(host, &shape, field, typed)
     }
 

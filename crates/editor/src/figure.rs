@@ -121,15 +121,15 @@ impl From<Outline<'_>> for Figure {
     }
 }
 
-/// A reader of figures by slot.
+/// A reader of figures by slot. The rows of specifications have none.
 pub fn figures(layout: &Layout) -> impl Fn(u32) -> Option<Figure> + '_ {
     let outline = layout.outlines(SYSTEM);
-    move |slot| outline(slot).map(Figure::from)
+    move |slot| outline(slot).filter(|it| it.kind != loft_piping::spec::ROW_KIND).map(Figure::from)
 }
 
 impl Figure {
     pub fn of(layout: &Layout, shape: ShapeView) -> Self {
-        figures(layout)(shape.slot()).expect("a view is of a live shape")
+        layout.outlines(SYSTEM)(shape.slot()).expect("a view is of a live shape").into()
     }
 
     /// The centre line of a pipe.

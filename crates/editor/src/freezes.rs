@@ -70,10 +70,8 @@ impl Editor {
     ) -> Option<String> {
         let layout = host.layout();
         let shapes = query.map_or_else(|| self.selection.shapes(layout), |it| it.shapes(layout).collect());
-        let shapes = loft_piping::with_their_fittings(layout, shapes)
-            .iter()
-            .map(|shape| shape.name().into())
-            .collect();
+        let shapes =
+            loft_piping::with_all_that_cuts(layout, shapes).iter().map(|shape| shape.name().into()).collect();
         self.change_freeze(host, &Request::Freeze { sign: sign.into(), shapes })
     }
 

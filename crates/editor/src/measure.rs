@@ -11,7 +11,12 @@ const SLACK: u64 = 1;
 
 /// A pipe's start and end along each axis, with their fields. `None` if any is an error.
 fn ends(pipe: ShapeView) -> Option<Vec<[(&'static str, i64); 2]>> {
-    let read = |field| if let Some(Value::Number(at)) = pipe.value(field) { Some((field, at)) } else { None };
+    let read = |field| match pipe.value(field) {
+        Some(Value::Number(at)) => Some((field, at)),
+        // A height that is left out is 0.
+        None => Some((field, 0)),
+        _ => None,
+    };
     pipe.measured_between()?.into_iter().map(|[from, to]| Some([read(from)?, read(to)?])).collect()
 }
 

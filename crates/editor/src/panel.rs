@@ -10,6 +10,7 @@ use crate::geometry::{AXES, Rect};
 use crate::gesture::{Translation, offset_of};
 use crate::history::Way;
 use crate::recipes::Recipe;
+use crate::specs::Piping;
 use crate::{Editor, freezes, measure};
 
 const MOST_CONSTRAINTS: usize = 40;
@@ -24,6 +25,8 @@ pub struct Panel<'a> {
     /// Their system, if they agree on one.
     system: Option<String>,
     shape: Option<Shape<'a>>,
+    /// If there are pipes among them.
+    piping: Option<Piping>,
     /// The freeze of the first of them that is frozen, and how many are.
     frozen: Option<(freezes::Listed, usize)>,
     breached: Vec<freezes::Listed>,
@@ -189,6 +192,7 @@ impl Editor {
                 .filter(|&it| shapes.iter().all(|&shape| text(shape, SYSTEM) == it))
                 .map(Into::into),
             shape: self.selection.only(layout).map(|shape| Shape::of(self, layout, shape, &self.listed)),
+            piping: Piping::of(self, &shapes),
             frozen: freezes::Listed::among(&shapes),
             breached: freezes::Listed::breached(layout),
             recipes: self.recipes(layout),

@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use std::cmp::Reverse;
 
 use loft_layout::{Layout, ShapeView, Value};
+use loft_piping::{ROUNDING, Run, ShapePiping};
 
 use crate::figure::{Figure, Symbol, number, text};
 use crate::geometry::{Axis, MM};
@@ -91,6 +92,12 @@ impl<'a> Print<'a> {
         self.figure.bore
     }
 
+    /// Whether it is a pipe that goes straight up or down.
+    pub fn is_riser(&self) -> bool {
+        let Figure { symbol, from, to, .. } = self.figure;
+        symbol == Symbol::Pipe && from.distance(to) <= ROUNDING && self.shape.run().is_some_and(Run::is_riser)
+    }
+
     /// Whether one of its numbers is an error, and has been taken as 0.
     pub fn is_broken(&self) -> bool {
         self.figure.broken
@@ -119,7 +126,7 @@ impl<'a> Print<'a> {
     pub fn depth(&self) -> impl Ord + use<> {
         let Figure { symbol, colour, .. } = self.figure;
         let girth: i64 = self.figure.bounds().size().0.iter().sum();
-        (self.tier(), Reverse(if self.encloses() { girth } else { 0 }), symbol, colour)
+        (self.tier(), Reverse(if self.encloses() { girth } else { 0 }), symbol, self.is_riser(), colour)
     }
 
     /// The coarsest part of its depth.

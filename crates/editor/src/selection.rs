@@ -60,7 +60,7 @@ impl Selection {
             self.shapes.clear();
             self.slots.clear();
         }
-        for shape in shapes {
+        for shape in shapes.into_iter().filter(|it| it.kind() != loft_piping::spec::ROW_KIND) {
             if mode == Mode::Toggle && self.slots.remove(&shape.slot()) {
                 self.shapes.retain(|&(slot, _)| slot != shape.slot());
             } else if self.slots.insert(shape.slot()) {

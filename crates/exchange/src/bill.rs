@@ -5,9 +5,12 @@ use std::io::{self, BufWriter, Write};
 
 use loft_formats::Lack;
 use loft_layout::raw::PIPE_KIND;
-use loft_layout::{Field, Layout, ShapeView, Value, format_mm, name_key, parse_mm, tidied};
+use loft_layout::{Field, Layout, Reading, ShapeView, Value, format_mm, name_key, parse_mm, tidied};
+use loft_piping::spec::{Code, ROW_KIND, Row};
+use loft_piping::{Cutting, Derived, Fittings, Form, Item};
 use loft_query::{Matcher, Query};
 
+use crate::allowances::{allowances_of, remark_on};
 use crate::export::parts::{ERROR, guarded, write_rows};
 use crate::{Exported, Imprint, Shortfall, lacks};
 
@@ -15,9 +18,13 @@ const KEYS: [&str; 3] = ["kind", "part", "bore"];
 const TOTALS: [&str; 2] = ["quantity", "length_mm"];
 const SIDES: [&str; 4] = ["quantity_before", "length_mm_before", "quantity_after", "length_mm_after"];
 const CUTS: [&str; 5] = ["id", "piece", "length_mm", "from_fitting", "to_fitting"];
+/// What else tells a bill's rows apart. A list with no specification has only the last.
+const DETAILS: [&str; 3] = ["angle_deg", "to_bore", "allowances"];
 const IMPRINTS: [[&str; 2]; 2] = [["release_name", "release_digest"], ["since_name", "since_digest"]];
 /// The column that says which shapes a list is of, if not of all.
 const COVERS: &str = "only_where";
+/// The shapes whose shares of a bill are in memory at one time.
+const MOST_AT_ONCE: usize = 1 << 16;
 const MOST_GROUPINGS: usize = 16;
 /// Every row has the query, so a longer one is cut short.
 const MOST_QUOTED: usize = 200;
@@ -33,6 +40,8 @@ pub struct Bill {
     pub is_json: bool,
     /// The fittings that the layout's files lack. They come off its pipes, and are not counted.
     pub lacks: Vec<Lack>,
+    /// Whether it is of releases from before 0.6.0, and so has the columns that it had then.
+    pub is_of_old_releases: bool,
 }
 
 /// What a bill's rows are.
@@ -100,7 +109,7 @@ fn spellings<'a>(layout: &'a Layout, name: &'a str) -> Vec<&'a str> {
 }
 
 fn is_material(shape: &ShapeView) -> bool {
-    !matches!(shape.kind(), "text" | "frame") || Cell::from(shape.value("part")) != Cell::Empty
+    !matches!(shape.kind(), "text" | "frame" | ROW_KIND) || Cell::from(shape.value("part")) != Cell::Empty
 }
 
 fn freezes_by_slot(layout: &Layout) -> BTreeMap<u32, BTreeSet<String>> {
@@ -125,7 +134,7 @@ enum Cell {
 #[derive(Clone, Copy, PartialEq)]
 struct Total {
     quantity: i64,
-    /// Of its pipes, unless that cannot be known.
+    /// Of its pipes or its bends' arcs, unless that cannot be known.
     length: Option<i64>,
 }
 
@@ -151,7 +160,7 @@ impl Bill {
             }
             keys.extend(keys.iter().all(|key| key != name).then(|| name.into()));
         }
-        Ok(Bill { query, keys, listing, is_json, lacks: Vec::new() })
+        Ok(Bill { query, keys, listing, is_json, lacks: Vec::new(), is_of_old_releases: false })
     }
 
     /// Writes it. With `since`, totals are differences from that one's, and a cut list is refused.
@@ -180,10 +189,13 @@ impl Bill {
         let (mut counted, mut unplaced) = (shapes.len(), self.unplaced(stock.layout, part, &shapes));
         let (own, mut rows) = match (self.listing, since) {
             (Listing::Cuts, Some(_)) => return refuse("a cut list cannot be a difference".into()),
-            (Listing::Cuts, None) => (CUTS.to_vec(), self.cuts(stock.layout, &shapes)),
+            (Listing::Cuts, None) => ([&CUTS[..], &DETAILS[2..]].concat(), self.cuts(stock.layout, &shapes)),
             (Listing::Totals, None) => {
                 let totals = self.totals(stock.layout, &shapes).into_iter();
-                (TOTALS.to_vec(), totals.map(|(key, total)| self.row(key, &[total])).collect())
+                (
+                    [&TOTALS[..], &DETAILS].concat(),
+                    totals.map(|(key, total)| self.row(key, &[total])).collect(),
+                )
             }
             (Listing::Totals, Some(since)) => {
                 let earlier = self.shapes(since.layout, since.part.or(stock.part));
@@ -191,11 +203,26 @@ impl Bill {
                 unplaced = unplaced.or(self.unplaced(since.layout, since.part.or(stock.part), &earlier));
                 let rows =
                     self.differences(self.totals(since.layout, &earlier), self.totals(stock.layout, &shapes));
-                ([&TOTALS[..], &SIDES].concat(), rows)
+                ([&TOTALS[..], &SIDES, &DETAILS].concat(), rows)
             }
         };
         let mut columns = Vec::from_iter(self.keys.iter().map(String::as_str).chain(own));
         let unmeasured = rows.iter().filter(|row| row[self.keys.len()..].contains(&Cell::Error)).count();
+        // A script may have asked for an attribute of its own under one of these names.
+        let has_specs = sides.iter().flatten().any(|it| it.layout.reads(Reading::Specs));
+        let idle = &DETAILS[..if self.is_of_old_releases {
+            DETAILS.len()
+        } else if has_specs {
+            0
+        } else {
+            2
+        }];
+        for at in (self.keys.len()..columns.len()).rev() {
+            if self.keys.iter().any(|it| it == columns[at]) || idle.contains(&columns[at]) {
+                columns.remove(at);
+                rows.iter_mut().for_each(|row| _ = row.remove(at));
+            }
+        }
         for (side, names) in sides.into_iter().zip(IMPRINTS) {
             if let Some(Imprint { name, digest }) = side.and_then(|it| it.release.as_ref()) {
                 columns.extend(names);
@@ -212,6 +239,9 @@ impl Bill {
         let shortfall = (unmeasured > 0).then_some(Shortfall::Unmeasured(unmeasured));
         let shortfall = shortfall.or(unplaced.map(Shortfall::Unplaced));
         let note = self.query.as_ref().and_then(|query| query.doubt(stock.layout));
+        let pipes = shapes.iter().copied().filter(|it| it.kind() == PIPE_KIND);
+        let note =
+            note.or_else(|| self.is_of_old_releases.then(|| remark_on(pipes)).filter(|it| !it.is_empty()));
         Ok(Exported { shapes: counted, left_out: Vec::new(), shortfall, note })
     }
 
@@ -256,29 +286,91 @@ impl Bill {
         }
     }
 
+    /// A key's cell of an attribute, if the list has that.
+    fn cell<'k>(&self, key: &'k mut [Cell], name: &str) -> Option<&'k mut Cell> {
+        self.keys.iter().position(|it| it == name).map(|at| &mut key[at])
+    }
+
+    /// Gives a shape the bore and the part number of its row, where it has none of its own.
+    fn complete(&self, key: &mut [Cell], kind: &str, row: Row) {
+        let codes = [(PIPE_KIND, Code::Pipe), ("flange", Code::Flange), ("tee", Code::Tee)];
+        let part = codes.iter().find(|it| it.0 == kind).map(|it| Value::Text(row.code(it.1).into()));
+        for (name, value) in [("part", part.into()), ("bore", Cell::Length(row.bore))] {
+            self.cell(key, name)
+                .filter(|it| **it == Cell::Empty)
+                .into_iter()
+                .for_each(|it| *it = value.clone());
+        }
+    }
+
+    /// The key and the details of something that a pipe with a key counts.
+    fn derived_key(&self, mut key: Vec<Cell>, it: &Derived) -> Vec<Cell> {
+        let own = [
+            Cell::Text(it.kind().into()),
+            Some(Value::Text(it.part().into())).into(),
+            Cell::Length(it.row.bore),
+        ];
+        for (name, value) in KEYS.into_iter().zip(own) {
+            self.cell(&mut key, name).into_iter().for_each(|it| *it = value.clone());
+        }
+        let to_bore = if let Form::Reducer { to_bore } = it.form { Some(to_bore) } else { None };
+        key.extend([it.angle(), to_bore].map(|it| it.map_or(Cell::Empty, Cell::Length)));
+        key.push(Cell::Text(it.row.spec.into()));
+        key
+    }
+
+    /// What one shape adds to a bill. Each key ends with the [`DETAILS`].
+    fn shares<'a>(
+        &self,
+        fittings: &Fittings<'a>,
+        shape: ShapeView<'a>,
+        mut key: Vec<Cell>,
+    ) -> Vec<(Vec<Cell>, Option<i64>)> {
+        let cutting = (shape.kind() == PIPE_KIND).then(|| fittings.cutting(shape));
+        let stretches = cutting.iter().flatten().flat_map(|it| &it.stretches);
+        let derived = stretches.filter_map(|stretch| match &stretch.item {
+            Item::Derived(it) if it.owner == shape.slot() => Some((
+                self.derived_key(key.clone(), it),
+                Some(if let Form::Bend { arc, .. } = it.form { arc } else { 0 }),
+            )),
+            _ => None,
+        });
+        let mut shares = Vec::from_iter(derived);
+        let row = cutting.as_ref().map_or_else(|| fittings.row_of(shape), |it| it.as_ref()?.row);
+        row.inspect(|&row| self.complete(&mut key, shape.kind(), row));
+        let allowances =
+            if cutting.is_some() { Some(allowances_of(shape)) } else { row.map(|it| it.spec.into()) };
+        key.extend([Cell::Empty, Cell::Empty, allowances.map_or(Cell::Empty, Cell::Text)]);
+        let bare = |cutting: Cutting| cutting.pieces().map(|it| it.length).sum();
+        shares.push((key, cutting.map_or(Some(0), |it| it.map(bare))));
+        shares
+    }
+
     fn totals(&self, layout: &Layout, shapes: &[ShapeView]) -> BTreeMap<Vec<Cell>, Total> {
         let (fittings, mut totals) = (lacks::fittings(layout, &self.lacks), BTreeMap::new());
         let key = self.key(layout);
-        for &shape in shapes {
-            let total = totals.entry(key(shape)).or_insert(NOTHING);
-            total.quantity += 1;
-            if shape.kind() == PIPE_KIND {
-                let add =
-                    |sum: i64| sum.checked_add(fittings.pieces(shape)?.iter().map(|it| it.length).sum());
-                total.length = total.length.and_then(add);
+        for shapes in shapes.chunks(MOST_AT_ONCE) {
+            let shares =
+                fittings.for_each(shapes, |fittings, shape| self.shares(fittings, shape, key(shape)));
+            for (key, length) in shares.into_iter().flatten() {
+                let total = totals.entry(key).or_insert(NOTHING);
+                total.quantity += 1;
+                total.length = total.length.zip(length).and_then(|(sum, length)| sum.checked_add(length));
             }
         }
         totals
     }
 
     fn row(&self, mut key: Vec<Cell>, totals: &[Total]) -> Vec<Cell> {
-        let pipe = Cell::Text(PIPE_KIND.into());
-        let is_pipe = self.keys.iter().zip(&key).any(|(name, cell)| name == "kind" && *cell == pipe);
+        let details = key.split_off(self.keys.len());
+        let is_pipe = self.cell(&mut key, "kind").is_some_and(|it| *it == Cell::Text(PIPE_KIND.into()));
+        let has_length = is_pipe || totals.iter().any(|it| it.length != Some(0));
         for total in totals {
-            let length = if is_pipe { total.length.map_or(Cell::Error, Cell::Length) } else { Cell::Empty };
+            let length =
+                if has_length { total.length.map_or(Cell::Error, Cell::Length) } else { Cell::Empty };
             key.extend([Cell::Count(total.quantity), length]);
         }
-        key
+        [key, details].concat()
     }
 
     fn differences(
@@ -297,25 +389,25 @@ impl Bill {
     }
 
     fn cuts(&self, layout: &Layout, shapes: &[ShapeView]) -> Vec<Vec<Cell>> {
-        let (fittings, mut groups) = (lacks::fittings(layout, &self.lacks), BTreeMap::<_, Vec<_>>::new());
+        let pipes = Vec::from_iter(shapes.iter().copied().filter(|shape| shape.kind() == PIPE_KIND));
         let key = self.key(layout);
-        for &pipe in shapes.iter().filter(|shape| shape.kind() == PIPE_KIND) {
-            groups.entry(key(pipe)).or_default().push(pipe);
-        }
-        let id = |name: Option<&str>| name.map_or(Cell::Empty, |it| Cell::Text(it.into()));
-        let mut rows = Vec::new();
-        for (key, pipe) in groups.iter().flat_map(|(key, pipes)| pipes.iter().map(move |&pipe| (key, pipe))) {
-            let mut add =
-                |cells: [Cell; 4]| rows.push([&key[..], &[id(Some(&pipe.name()))], &cells].concat());
-            let Some(pieces) = fittings.pieces(pipe) else {
-                add([Cell::Empty, Cell::Error, Cell::Empty, Cell::Empty]);
-                continue;
+        let rows = lacks::fittings(layout, &self.lacks).for_each(&pipes, |fittings, pipe| {
+            let (mut key, cutting) = (key(pipe), fittings.cutting(pipe));
+            cutting.iter().filter_map(|it| it.row).for_each(|row| self.complete(&mut key, PIPE_KIND, row));
+            let [id, allowances] = [pipe.name().into(), allowances_of(pipe)].map(|it| [Cell::Text(it)]);
+            let row = |cells: [Cell; 4]| [&key[..], &id, &cells, &allowances].concat();
+            let Some(cutting) = cutting else {
+                return vec![row([Cell::Empty, Cell::Error, Cell::Empty, Cell::Empty])];
             };
-            for (number, piece) in (1..).zip(pieces) {
-                let [from, to] = piece.between.map(id);
-                add([Cell::Count(number), Cell::Length(piece.length), from, to]);
-            }
-        }
+            let piece = |(number, piece): (i64, loft_piping::Piece)| {
+                let [from, to] =
+                    piece.between.map(|name| name.map_or(Cell::Empty, |it| Cell::Text(it.into())));
+                row([Cell::Count(number), Cell::Length(piece.length), from, to])
+            };
+            (1..).zip(cutting.pieces()).map(piece).collect()
+        });
+        let mut rows = Vec::from_iter(rows.into_iter().flatten());
+        rows.sort_by(|one, other| one[..self.keys.len()].cmp(&other[..self.keys.len()]));
         rows
     }
 }

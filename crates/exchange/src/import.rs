@@ -7,9 +7,11 @@ use std::str::FromStr;
 
 use loft_formats::FormatError;
 use loft_layout::{Layout, Request, Size, parse_mm};
+use loft_piping::spec::{ROW_KIND, specifications};
 
 use crate::drawio::{self, Drawing};
 use crate::parts::PartList;
+use crate::parts::specs::SpecList;
 use crate::requests::Requests;
 use crate::tally::Tally;
 use crate::{Choices, Encoding, Plan, Report, Shown, layout_file, text};
@@ -75,6 +77,7 @@ enum Content {
     Layout(Requests, Tally),
     Drawing(Drawing),
     Parts(PartList),
+    Spec(SpecList),
 }
 
 /// Files that people will try, by how they start, and what to do instead.
@@ -85,6 +88,13 @@ const OTHER_FILES: [(&[u8], &str); 5] = [
     (b"%PDF", "it is a PDF: open it in draw.io, and save it as .drawio"),
     (b"  0\r\nSECTION", "it is DXF, which Loft only exports"),
 ];
+
+/// The first bytes of a file, unless it is one of those.
+fn start_of(input: &mut impl BufRead) -> Result<&[u8], FormatError> {
+    let start = input.fill_buf().map_err(|error| FormatError::new(error.to_string()))?;
+    let other = OTHER_FILES.iter().find(|(signature, _)| start.starts_with(signature));
+    other.map_or(Ok(start), |(_, advice)| Err(FormatError::new(*advice)))
+}
 
 impl Incoming {
     /// Reads the file at a path.
@@ -102,10 +112,7 @@ impl Incoming {
         options: ImportOptions,
     ) -> Result<Incoming, FormatError> {
         let mut input = BufReader::with_capacity(1 << 16, input);
-        let start = input.fill_buf().map_err(|error| FormatError::new(error.to_string()))?;
-        if let Some((_, advice)) = OTHER_FILES.iter().find(|(signature, _)| start.starts_with(signature)) {
-            return Err(FormatError::new(*advice));
-        }
+        let start = start_of(&mut input)?;
         let first = options.encoding.0.decode(start).0.trim_start().chars().next();
         let extension = name.extension().and_then(|extension| extension.to_str()).map(str::to_lowercase);
         let mut report = Report::default();
@@ -127,19 +134,30 @@ impl Incoming {
             }
             _ => Content::Parts(PartList::read(input, size_bytes, options, &mut report)?),
         };
-        Ok(Incoming {
+        Ok(Incoming::of(content, report))
+    }
+
+    /// Reads a list that is to be the specification with a name.
+    pub fn read_spec(name: &str, input: impl Read, encoding: Encoding) -> Result<Incoming, FormatError> {
+        let (mut input, mut report) = (BufReader::new(input), Report::default());
+        start_of(&mut input)?;
+        Ok(Incoming::of(Content::Spec(SpecList::read(name, input, encoding, &mut report)?), report))
+    }
+
+    fn of(content: Content, report: Report) -> Incoming {
+        Incoming {
             content,
             report,
             shown: None,
             declare_open: false,
             choices: Choices::default(),
             limit: Size::MOST,
-        })
+        }
     }
 
-    /// Whether it is a part list.
+    /// Whether it is a part list or a specification, which change what the layout has.
     pub fn is_list(&self) -> bool {
-        matches!(self.content, Content::Parts(_))
+        matches!(self.content, Content::Parts(_) | Content::Spec(_))
     }
 
     /// Holds a part list to the changes of a preview. A cell whose value has changed since then is a clash.
@@ -164,17 +182,34 @@ impl Incoming {
 
     /// Works out what to add to a layout, or to change in it.
     pub fn plan(self, layout: &Layout) -> Result<Plan, FormatError> {
+        let is_list = self.is_list();
         let Incoming { content, mut report, shown, choices, declare_open, limit } = self;
-        let is_list = matches!(content, Content::Parts(_));
         let (requests, tally) = match content {
+            Content::Layout(requests, tally) if tally.has_rows && !specifications(layout).is_empty() => {
+                let new = requests.iter().filter(|(request, _)| !is_known_row(layout, request));
+                let mut counted = Tally::default();
+                counted.lacks = tally.lacks;
+                (new.inspect(|it| counted.count(&it.0)).collect(), counted)
+            }
             Content::Layout(requests, tally) => (requests, tally),
             Content::Drawing(drawing) => packed((drawing.fit(layout, &mut report)?, Vec::new())),
+            Content::Spec(list) => packed((list.fit(layout, &mut report)?, Vec::new())),
             Content::Parts(list) => packed(list.fit(layout, shown.as_ref(), &choices, &mut report)?),
         };
         tally.check_room(layout.size(), limit)?;
         tally.put_in(&mut report);
         Ok(Plan { report, requests, is_list, declare_open })
     }
+}
+
+/// The files of two parts can have the same row of a specification.
+fn is_known_row(layout: &Layout, request: &Request) -> bool {
+    let Request::Create { shape, kind, values } = request else { return false };
+    let known = layout.shape(shape).filter(|it| kind == ROW_KIND && it.kind() == ROW_KIND);
+    known.is_some_and(|it| {
+        it.values().len() == values.len()
+            && values.iter().all(|(name, own)| it.value(name).as_ref() == Some(own))
+    })
 }
 
 fn packed((edits, lines): (Vec<Request>, Vec<usize>)) -> (Requests, Tally) {

@@ -1,9 +1,11 @@
-//! The fittings outside a part that come off its pipes. Its layout file names them, so it has the part's cut list.
+//! The shapes outside a part that decide how its pipes are cut. Its layout file names them, so it has the part's cut list or
+//! says that it cannot.
 
 use loft_formats::Lack;
 use loft_layout::raw::PIPE_KIND;
 use loft_layout::{Layout, ShapeView};
 use loft_piping::Fittings;
+use loft_piping::spec::{Row, spec_of};
 
 /// The fittings of a layout, with those that its files lacked.
 pub(crate) fn fittings<'a>(layout: &'a Layout, lacks: &'a [Lack]) -> Fittings<'a> {
@@ -16,16 +18,28 @@ pub(crate) fn fittings<'a>(layout: &'a Layout, lacks: &'a [Lack]) -> Fittings<'a
     fittings
 }
 
-/// What a file lacks if it `holds` only some shapes of a layout, whose own files lacked others.
-pub(crate) fn of_part(layout: &Layout, earlier: &[Lack], holds: impl Fn(ShapeView) -> bool) -> Vec<Lack> {
-    let (fittings, mut lacks) = (std::cell::LazyCell::new(|| fittings(layout, earlier)), Vec::new());
-    for pipe in layout.shapes().filter(|&it| holds(it) && it.kind() == PIPE_KIND) {
-        let outside = fittings.bearing_on(pipe.slot()).filter(|it| !it.fitting.is_some_and(&holds));
-        lacks.extend(outside.map(|it| Lack {
-            fitting: it.name.to_string(),
-            pipe: pipe.name().into(),
-            span: it.span,
-        }));
+/// Adds the rows of specifications that some shapes are cut by, and gives what a file of them then lacks. `is_held` has
+/// them by slot, and the layout's own files lacked others.
+pub(crate) fn complete_part(layout: &Layout, earlier: &[Lack], is_held: &mut [bool]) -> Vec<Lack> {
+    let pipes =
+        Vec::from_iter(layout.shapes().filter(|it| is_held[it.slot() as usize] && it.kind() == PIPE_KIND));
+    if pipes.is_empty() {
+        return Vec::new();
     }
-    lacks
+    let is_outside = |shape: &ShapeView| !is_held[shape.slot() as usize];
+    let found = fittings(layout, earlier).for_each(&pipes, |fittings, pipe| {
+        let lack = |name: &str, span| Lack { fitting: name.into(), pipe: pipe.name().into(), span };
+        if spec_of(pipe).is_none() {
+            let outside =
+                fittings.bearing_on(pipe.slot()).filter(|it| it.fitting.as_ref().is_none_or(is_outside));
+            return (Vec::new(), Vec::from_iter(outside.map(|it| lack(&it.name, it.span))));
+        }
+        // A stretch does not say what take-out and welds it stands for.
+        let (rows, others): (Vec<_>, Vec<_>) =
+            fittings.all_around(pipe).into_iter().filter(is_outside).partition(|&it| Row::of(it).is_some());
+        let lacked = fittings.bearing_on(pipe.slot()).filter(|it| it.fitting.is_none()).map(|it| it.name);
+        (rows, others.iter().map(ShapeView::name).chain(lacked).map(|name| lack(&name, None)).collect())
+    });
+    found.iter().flat_map(|it| &it.0).for_each(|row| is_held[row.slot() as usize] = true);
+    found.into_iter().flat_map(|it| it.1).collect()
 }

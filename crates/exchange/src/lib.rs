@@ -20,6 +20,7 @@
 //! assert!(String::from_utf8(list).unwrap().contains("V1,valve,,,KW-1001,,,10,20,100,60,"));
 //! ```
 
+mod allowances;
 mod bill;
 mod drawio;
 mod export;
@@ -44,6 +45,7 @@ pub use export::{ExportOptions, Exported, Format, Shortfall, export, export_with
 pub use facings::{FacingRule, state_facings};
 pub use import::{ImportOptions, Incoming, Point, Scale};
 pub use parts::choices::{CellName, Cells, Choices};
+pub use parts::specs::write_spec;
 pub use parts::stamp::without_origin;
 pub use plan::{Plan, Unfit};
 pub use report::{Change, Note, Offer, Report, Shown};

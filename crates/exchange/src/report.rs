@@ -40,6 +40,9 @@ pub struct Report {
     pub clashes: Vec<Change>,
     /// The other cells that differ from the layout and are not written, unless their user [takes](crate::Choices) them.
     pub offers: Vec<Offer>,
+    /// For a specification, how many rows it has, and how many it adds, changes or deletes.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rows: Option<[usize; 2]>,
     /// Two corners of what encloses the new shapes, in whole millimetres.
     pub bounds: Option<[[i64; 2]; 2]>,
     /// The fittings that the file of a part lacks. A note tells of them.
@@ -110,7 +113,7 @@ pub struct Note {
 impl Report {
     /// How many shapes, constraints and checks it makes, and values it updates.
     pub fn parts(&self) -> usize {
-        self.shapes + self.constraints + self.checks + self.updated.unwrap_or(0)
+        self.shapes + self.constraints + self.checks + self.updated.or(self.rows.map(|it| it[1])).unwrap_or(0)
     }
 
     pub(crate) fn note(&mut self, text: &'static str, example: impl Display) {
@@ -157,6 +160,9 @@ impl Report {
     pub fn summary(&self) -> String {
         let Report { shapes, constraints, moved, errors, .. } = self;
         let line = match self.updated {
+            _ if let Some([rows, changed]) = self.rows => {
+                format!("rows in the specification: {rows}; added, changed or deleted: {changed}")
+            }
             Some(1) => "updated 1 value".into(),
             Some(updated) => format!("updated {updated} values"),
             None => format!(

@@ -3,6 +3,7 @@
 use loft_editor::look::has_symbol;
 use loft_formats::{FormatError, Lack};
 use loft_layout::{Field, Request, Size, Value, shown_values};
+use loft_piping::spec::ROW_KIND;
 
 use crate::{Area, Report};
 
@@ -15,6 +16,8 @@ pub(crate) struct Tally {
     errors: usize,
     misspelt_kinds: Vec<String>,
     area: Option<Area>,
+    /// Whether it has rows of specifications.
+    pub has_rows: bool,
     pub lacks: Vec<Lack>,
 }
 
@@ -29,7 +32,8 @@ impl Tally {
                 self.shapes += 1;
                 self.further_attributes += shown_values(values).filter(|(name, _)| is_further(name)).count();
                 self.errors += values.iter().filter(|(_, value)| *value == Value::Error).count();
-                self.cover(Some(area_of(kind, values)));
+                self.has_rows |= kind == ROW_KIND;
+                self.cover((kind != ROW_KIND).then(|| area_of(kind, values)));
             }
             Request::Define { .. } => self.constraints += 1,
             Request::Check { .. } => self.checks += 1,
@@ -43,6 +47,7 @@ impl Tally {
         self.constraints += other.constraints;
         self.checks += other.checks;
         self.errors += other.errors;
+        self.has_rows |= other.has_rows;
         self.misspelt_kinds.extend(other.misspelt_kinds);
         self.cover(other.area);
     }

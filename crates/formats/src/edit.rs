@@ -62,6 +62,9 @@ fn read_nested(mut object: Object, depth: usize) -> Result<Request, FormatError>
         },
         "unpost" => Request::Unpost { name: object.require("name", Object::take_str)? },
         "shift" => Request::Shift,
+        "turn_on" => {
+            Request::TurnOn(object.require("what", Object::take_str)?.parse().map_err(FormatError::new)?)
+        }
         "takes_back" => Request::TakeBack {
             change: parse_identity(&object.require("edit", Object::take_str)?)
                 .ok_or_else(|| FormatError::new("\"edit\" must be as Loft gave it"))?,
@@ -254,6 +257,7 @@ pub fn edit_json(request: &Request) -> String {
         Request::Shift => op("shift"),
         Request::Loosen => op("loosen"),
         Request::RecordOrder { .. } => op("record_order"),
+        Request::TurnOn(reading) => op("turn_on").field("what", reading.as_str()),
         Request::TakeBack { change } => op("takes_back").field("edit", &format!("{change:?}")),
         Request::Incidental => op("incidental"),
         Request::Gesture(Gesture { number, role }) => {

@@ -8,7 +8,7 @@ use crate::event::with_sign;
 
 /// The request that freezes the shapes which match a query now, with the fittings in their pipes.
 pub fn freeze_where(layout: &Layout, sign: Box<Sign>, query: &Query) -> Result<Request, Refusal> {
-    let shapes = loft_piping::with_their_fittings(layout, query.shapes(layout).collect());
+    let shapes = loft_piping::with_all_that_cuts(layout, query.shapes(layout).collect());
     let shapes = Vec::from_iter(shapes.iter().map(|shape| shape.name().into()));
     if shapes.is_empty() {
         let doubt = query.doubt(layout).map(|it| format!(": {it}")).unwrap_or_default();

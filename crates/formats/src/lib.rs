@@ -18,6 +18,7 @@ mod layout_file;
 mod lines;
 mod object;
 mod problem;
+mod specs;
 mod writer;
 
 pub use edit::{MAX_BATCH_DEPTH, edit_json, parse_edit, pass_over_envelope, read_edit, read_sign};
@@ -30,6 +31,7 @@ pub use layout_file::{
 pub use lines::{Lines, MAX_LINE_BYTES};
 pub use object::Object;
 pub use problem::{problem_json, with_problems};
+pub use specs::specs_json;
 pub use writer::{ObjectWriter, hex};
 
 /// What is wrong with some input, and where.

@@ -13,6 +13,12 @@ pub fn problem_json(problem: &Problem) -> ObjectWriter {
         ProblemKind::Error | ProblemKind::Negative | ProblemKind::Flat | ProblemKind::Branch => "attr",
         ProblemKind::Loose | ProblemKind::Unset | ProblemKind::Twin => "attr",
         ProblemKind::Overlap | ProblemKind::Through | ProblemKind::Tag => "shape",
+        ProblemKind::Height => "attr",
+        ProblemKind::System
+        | ProblemKind::Spec
+        | ProblemKind::Joint
+        | ProblemKind::Short
+        | ProblemKind::Recut => "shape",
         ProblemKind::Fitting | ProblemKind::Order | ProblemKind::Double | ProblemKind::Breach => "shape",
     };
     let object = ObjectWriter::default().field(subject, &problem.subject);

@@ -342,6 +342,7 @@ impl Rows {
                 }
                 Op::Template(_)
                 | Op::OneValue
+                | Op::TurnOn(_)
                 | Op::Heard { .. }
                 | Op::Start { .. }
                 | loft_layout::note_op!()

@@ -192,6 +192,7 @@ impl Layout {
                 self.add_thaw(priority, thaw, context.accepted);
             }
             Op::OneValue => self.merge_one_value(Some(edit.time())),
+            Op::TurnOn(reading) => self.merge_reading(*reading, Some(edit.time())),
             crate::note_op!() | Op::Incidental | Op::Given { .. } => {}
             Op::Start { .. } => context.removal = context.removal.max(priority),
         }

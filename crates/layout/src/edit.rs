@@ -167,6 +167,8 @@ pub enum Op {
     OneValue,
     /// Says that its author had so many rulings, and so all the edits that those have cut. It needs level 8.
     HadRulings(u64),
+    /// Says that some attributes count from now on. It needs level 8.
+    TurnOn(crate::Reading),
 }
 
 /// The most colleagues that an [`Op::Undoes`] lists.
@@ -227,7 +229,7 @@ impl Op {
                 runs.len() <= crate::names::MAX_RUNS && runs.iter().all(|run| past(&run.first))
             }
             Self::Close { .. } | Self::Incidental | Self::Intent(_) | Self::Provisos(_) => true,
-            Self::OneValue | Self::HadRulings(_) => true,
+            Self::OneValue | Self::HadRulings(_) | Self::TurnOn(_) => true,
             Self::Returns { chosen, .. } => chosen.time() < time,
             Self::Undoes { heard, .. } => heard.len() <= MAX_HEARD,
             Self::Given { shape, by, .. } => past(shape) && past(by),
@@ -328,6 +330,7 @@ impl Edit {
                 | Op::Start { .. }
                 | crate::note_op!()
                 | Op::OneValue
+                | Op::TurnOn(_)
                 | Op::Incidental => (None, &[]),
             };
             one.into_iter().chain(more)

@@ -46,6 +46,7 @@ mod patch;
 mod piece;
 mod posts;
 pub mod raw;
+mod readings;
 mod records;
 mod registry;
 mod removed;
@@ -99,6 +100,7 @@ pub use parallel::Crew;
 pub use patch::Base;
 pub use piece::Piece;
 pub use posts::{Board, COMMENTS, MAX_POST_BYTES, Post, PostView, commenter};
+pub use readings::Reading;
 pub use registry::{identity_in, parse_identity};
 pub use replacements::{Premise, Proviso, Replacements, Reserve, VoidRemoval};
 pub use request::{Placed, Reason, Refusal, Request};
@@ -160,6 +162,8 @@ pub struct Layout {
     is_judging: bool,
     /// From this time on, the later of two [rivals] outranks the other.
     one_value_us: Option<u64>,
+    /// From these times on, each [`Reading`] counts.
+    readings_us: [Option<u64>; 2],
     /// Whether the edit that is being made here is for a cluster at level 7.
     is_at_level_7: bool,
     /// Whether the edit that is being made must leave each attribute its type, whatever the level.
@@ -169,7 +173,7 @@ pub struct Layout {
 loft_solver::in_pieces! {
     Layout: solver; shapes, constraints, forms, gears, freezes, posts, waiting, unjudged, reserve, rejections,
     slot_versions, writers, forgotten, latest_time, removed, curtain_calls, rising, is_judging, one_value_us,
-    is_at_level_7, keeps_types; checks
+    readings_us, is_at_level_7, keeps_types; checks
 }
 
 impl Layout {

@@ -382,6 +382,7 @@ impl Model {
                 | crate::note_op!()
                 | Op::Incidental
                 | Op::OneValue
+                | Op::TurnOn(_)
                 | Op::Given { .. } => {}
             }
         }

@@ -60,6 +60,8 @@ pub enum Request {
     /// Records the order along those of some pipes that have several fittings or branches, where that is not yet done.
     /// It moves nothing, and needs level 8.
     RecordOrder { pipes: Vec<Id> },
+    /// Has some attributes count from now on, in a layout that had them before they meant anything. It needs level 8.
+    TurnOn(crate::Reading),
 }
 
 impl Request {

@@ -11,6 +11,7 @@
 
 use loft_solver::{ABSENT, Attr, Column, ERROR};
 
+use crate::Reading;
 use crate::columns::Reader;
 use crate::edit::require;
 use crate::{DecodeError, Field, Layout, Op, Priority, Value};
@@ -130,15 +131,25 @@ impl Layout {
         self.one_value_us = self.one_value_us.into_iter().chain(time_us).min();
     }
 
-    /// That time follows the reserve in snapshots and patches, and takes no bytes if there is none.
+    /// That time follows the reserve in snapshots and patches, and then come those of the [readings](Reading). Each is 0 if
+    /// there is none, and takes no bytes if none follows.
     pub(crate) fn put_one_value(&self, column: &mut crate::columns::Column) {
-        self.one_value_us.iter().for_each(|time_us| column.put(time_us));
+        let times_us = [self.one_value_us, self.readings_us[0], self.readings_us[1]];
+        let count = times_us.iter().rposition(Option::is_some).map_or(0, |last| last + 1);
+        times_us[..count].iter().for_each(|time_us| column.put(&time_us.unwrap_or(0)));
     }
 
     pub(crate) fn take_one_value(&mut self, column: &mut Reader) -> Result<(), DecodeError> {
-        let time_us = (!column.rest.is_empty()).then(|| column.take()).transpose()?;
-        require(time_us.is_none_or(|it| (1..=self.latest_time).contains(&it)), "a time is out of range")?;
-        self.merge_one_value(time_us);
+        for reading in [None].into_iter().chain(Reading::ALL.map(Some)) {
+            let time_us: Option<u64> = (!column.rest.is_empty()).then(|| column.take()).transpose()?;
+            let earliest_us = u64::from(column.rest.is_empty());
+            let is_sound = time_us.is_none_or(|it| (earliest_us..=self.latest_time).contains(&it));
+            require(is_sound, "a time is out of range")?;
+            match (reading, time_us.filter(|&it| it > 0)) {
+                (None, time_us) => self.merge_one_value(time_us),
+                (Some(reading), time_us) => self.merge_reading(reading, time_us),
+            }
+        }
         Ok(())
     }
 

@@ -173,6 +173,7 @@ impl Layout {
                 Trace::Outranked
             }
             Op::OneValue => lacking_if(self.one_value_us.is_none_or(|it| it > edit.time())),
+            &Op::TurnOn(it) => lacking_if(self.reads_since_us(it).is_none_or(|it| it > edit.time())),
             _ if let Some(held) = self.posts.get(priority) => {
                 found_if(matches!(op, Op::Post(it) if it == held))
             }
@@ -385,6 +386,7 @@ impl Edit {
                 | Op::Close { .. }
                 | Op::Provisos(_)
                 | Op::OneValue
+                | Op::TurnOn(_)
                 | Op::Incidental => {}
             }
         }

@@ -61,6 +61,61 @@ pub struct Args {
     /// A layout file (.jsonl), a drawing (.drawio, .xml, .drawio.svg, .drawio.png) or a part list (.csv, .tsv).
     #[arg(value_name = "FILE")]
     file: PathBuf,
+    /// The specification that the file is.
+    #[arg(skip)]
+    spec: Option<String>,
+}
+
+/// Make a CSV list, with a row for each bore, the specification with a name. It replaces any of that name
+#[derive(clap::Args)]
+pub struct SpecArgs {
+    /// The name that pipes give as their `spec`
+    name: String,
+    /// The list
+    #[arg(value_name = "FILE.csv")]
+    file: PathBuf,
+    #[command(flatten)]
+    cluster: crate::chosen::Chosen,
+    /// The site to save it at [default: the first]
+    #[arg(long, value_name = "NAME", conflicts_with = "output")]
+    site: Option<String>,
+    /// Use no cluster, and write a layout file that has it
+    #[arg(long, short, value_name = "FILE", conflicts_with = "cluster")]
+    output: Option<PathBuf>,
+    /// With --output, start from this file's layout and not an empty one
+    #[arg(long, value_name = "FILE", conflicts_with = "cluster", requires = "output")]
+    into: Option<PathBuf>,
+    /// For a file that is not Unicode, its encoding, such as windows-1252
+    #[arg(long, value_name = "NAME", default_value = "utf-8")]
+    encoding: Encoding,
+    /// Only say what would change
+    #[arg(long)]
+    dry_run: bool,
+}
+
+impl From<SpecArgs> for Args {
+    fn from(SpecArgs { name, file, cluster, site, output, into, encoding, dry_run }: SpecArgs) -> Self {
+        let (scale, at, again, overwrite, take, leave, declare_open) = Default::default();
+        let (spec, yes) = (Some(name), true);
+        Self {
+            cluster,
+            site,
+            output,
+            into,
+            scale,
+            at,
+            again,
+            encoding,
+            overwrite,
+            take,
+            leave,
+            declare_open,
+            dry_run,
+            yes,
+            file,
+            spec,
+        }
+    }
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
@@ -68,6 +123,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let Args { declare_open, scale, at, again, encoding, overwrite, .. } = args;
     let choices = Choices { take: args.take.unwrap_or_default(), leave: args.leave.unwrap_or_default() };
     let read = || {
+        if let Some(name) = &args.spec {
+            return Import::read_spec(&args.file, name, encoding);
+        }
         Import::read_with(
             &args.file,
             ImportOptions { scale, at, again, encoding, overwrite },
@@ -161,6 +219,9 @@ fn described(preview: &Report) -> String {
 
 fn counted(preview: &Report) -> String {
     match preview.updated {
+        _ if let Some([rows, changed]) = preview.rows => {
+            format!("add, change or delete {changed} rows, and leave {rows}")
+        }
         Some(1) => "update 1 value".into(),
         Some(count) => format!("update {count} values"),
         None => format!("add {} shapes and {} constraints", preview.shapes, preview.constraints),

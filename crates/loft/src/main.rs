@@ -36,6 +36,7 @@ mod remote;
 mod report;
 mod serve;
 mod sign_in;
+mod spec;
 mod status;
 mod terminal;
 mod token;
@@ -92,6 +93,8 @@ enum Command {
     Import(import::Args),
     Export(export::Args),
     Bom(bom::Args),
+    Spec(spec::Args),
+    TurnOn(spec::TurnOn),
     Problems(problems::Args),
     Inbox(inbox::Args),
     Freeze(freeze::FreezeArgs),
@@ -128,6 +131,8 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Init(args) => init::run(args),
         Command::Certificates(args) => certificates::run(args),
         Command::NewFolder(args) => new_folder::run(args),
+        Command::Spec(args) => spec::run(args),
+        Command::TurnOn(args) => spec::turn_on(args),
         Command::Serve(args) => serve::run(args),
         Command::User(args) => user::run(args),
         Command::Token(args) => token::run(args),

@@ -168,7 +168,8 @@ impl Plant<'_> {
         let is_declared_open = EndView { plant: self, part: Part::fitting(shape) }.is_declared();
         let fitting = Fitting { body, flow: self.flow(shape, &tied), is_declared_open };
         let near = self.within(index, grown(body.bounds, ROUNDING), Sort::Pipe);
-        let untied = self.at_height_of(shape, &tied, near.filter(|it| !tied.contains(it)).collect());
+        let mut untied = self.at_height_of(shape, &tied, near.filter(|it| !tied.contains(it)).collect());
+        self.keep_level_with(shape, &tied, &mut untied);
         let touching = untied.into_iter().chain(tied.iter().copied()).filter_map(|slot| {
             let (line, is_tied) = (self.line(slot).filter(|it| it.length() > 0)?, tied.contains(&slot));
             let held = [0, 1].map(|index| is_tied && self.is_joined_to(Part { shape: slot, index }, shape));
@@ -192,14 +193,18 @@ impl Plant<'_> {
             let (own, theirs) = (self.line(pipe)?, self.line(other)?);
             let reach = self.radius(pipe).min(self.radius(other)) / 2;
             let at = own.shared_with(theirs, reach).or_else(|| own.hiding(theirs, reach));
-            let at = at.or_else(|| theirs.hiding(own, reach))?;
+            let at = at
+                .or_else(|| theirs.hiding(own, reach))
+                .filter(|_| !self.is_riser(pipe) && !self.is_riser(other));
+            let at = at.filter(|&at| !self.are_stacked([pipe, other], at, reach));
+            let at = at.or_else(|| self.shared_by_risers([pipe, other], reach))?;
             let is_joined = |one, other| self.parts_of(one).any(|end| self.is_joined_to(end, other));
             (!self.decks_differ(pipe, other) || is_joined(pipe, other) || is_joined(other, pipe))
                 .then_some((other, at))
         })
     }
 
-    fn radius(self, pipe: u32) -> i64 {
+    pub(crate) fn radius(self, pipe: u32) -> i64 {
         let bore = self.raw().attr(pipe, &Field::Bore).map(|bore| self.solver().value(bore));
         bore.filter(|&bore| in_range(bore)).map_or(0, |bore| bore.abs() / 2)
     }
@@ -233,7 +238,7 @@ impl Plant<'_> {
                 && tied.iter().all(|&it| self.decks_differ(pipe, it))
     }
 
-    fn decks_differ(self, one: u32, other: u32) -> bool {
+    pub(crate) fn decks_differ(self, one: u32, other: u32) -> bool {
         self.deck(one).is_some_and(|one| self.deck(other).is_some_and(|other| one != other))
     }
 

@@ -1,123 +1,156 @@
-//! What is left of each pipe once the fittings in it are taken off.
+//! How the pipes of a whole layout are cut, and which other shapes decide that.
 
-use std::borrow::Cow;
+use std::cell::LazyCell;
 
 use loft_layout::raw::PIPE_KIND;
-use loft_layout::{Layout, ShapeView};
+use loft_layout::{Crew, Layout, Reading, ShapeView};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Plant;
 use crate::astray::is_fitting;
-use crate::contacts::Contact;
-use crate::geometry::ROUNDING;
-use crate::joints::Part;
 use crate::nearby::Atlas;
+use crate::seats::Seat;
+use crate::shop::{Cutting, Piece};
+use crate::spec::{Row, spec_of};
 
-/// A shorter gap beside a fitting is no piece. Symbols that touch on a slope leave one.
-const SHORTEST_PIECE: i64 = 1000;
+/// So many pipes are one job for a thread.
+const JOB_LENGTH: usize = 256;
+/// Cutting a pipe is that much more work than reading a shape.
+const ITEMS_PER_PIPE: usize = 10;
 
 /// Which fittings are in which pipes.
 pub struct Fittings<'a> {
     plant: Plant<'a>,
-    /// By pipe, from its start.
-    seats: FxHashMap<u32, Vec<Seat<'a>>>,
+    atlas: Atlas,
+    /// By pipe.
+    lacking: FxHashMap<u32, Vec<Seat<'a>>>,
 }
 
-/// A fitting that is in a pipe, or may be.
-pub struct Seat<'a> {
-    /// Its id.
-    pub name: Cow<'a, str>,
-    /// The fitting, unless the layout is of a part that lacks it.
-    pub fitting: Option<ShapeView<'a>>,
-    /// The stretch that it takes up, unless that cannot be told.
-    pub span: Option<[i64; 2]>,
+/// Some shapes, and the others that decide how the pipes among them are cut.
+pub fn with_their_fittings<'a>(layout: &'a Layout, shapes: Vec<ShapeView<'a>>) -> Vec<ShapeView<'a>> {
+    widened(layout, shapes, 1)
 }
 
-/// Some shapes, and the other fittings that come off the pipes among them.
-pub fn with_their_fittings<'a>(layout: &'a Layout, mut shapes: Vec<ShapeView<'a>>) -> Vec<ShapeView<'a>> {
-    let pipes = Vec::from_iter(shapes.iter().filter(|it| it.kind() == PIPE_KIND).map(ShapeView::slot));
-    if !pipes.is_empty() {
-        let (all, mut known) =
-            (Fittings::of(layout), FxHashSet::from_iter(shapes.iter().map(ShapeView::slot)));
-        let seats = pipes.into_iter().flat_map(|pipe| all.bearing_on(pipe)).filter(|it| it.span.is_some());
-        shapes.extend(seats.filter_map(|it| it.fitting).filter(|it| known.insert(it.slot())));
+/// The same, and so on for the pipes that this brings in. Freezing all of these keeps every cut among them.
+pub fn with_all_that_cuts<'a>(layout: &'a Layout, shapes: Vec<ShapeView<'a>>) -> Vec<ShapeView<'a>> {
+    widened(layout, shapes, usize::MAX)
+}
+
+fn widened<'a>(layout: &'a Layout, mut shapes: Vec<ShapeView<'a>>, rounds: usize) -> Vec<ShapeView<'a>> {
+    let (all, mut done) = (LazyCell::new(|| Fittings::of(layout)), 0);
+    let mut known = FxHashSet::from_iter(shapes.iter().map(ShapeView::slot));
+    for _ in 0..rounds {
+        let pipes = Vec::from_iter(shapes[done..].iter().copied().filter(|it| it.kind() == PIPE_KIND));
+        if pipes.is_empty() {
+            break;
+        }
+        done = shapes.len();
+        let inputs = all.for_each(&pipes, Fittings::inputs_of).into_iter().flatten();
+        shapes.extend(inputs.filter(|it| known.insert(it.slot())));
     }
     shapes
 }
 
-impl Plant<'_> {
-    pub(crate) fn is_shortened_by(self, pipe: u32, [start, end]: [i64; 2]) -> bool {
-        end > ROUNDING && self.line(pipe).is_some_and(|line| start < line.length() - ROUNDING)
-    }
-}
-
-/// A stretch of bare pipe.
-pub struct Piece<'a> {
-    /// In micrometres.
-    pub length: i64,
-    /// The ids of the fittings before and after it, from the pipe's start.
-    pub between: [Option<&'a str>; 2],
-}
-
 impl<'a> Fittings<'a> {
-    /// Reads a whole layout.
+    /// Reads where all of a layout's piping is.
     pub fn of(layout: &'a Layout) -> Self {
-        let (plant, atlas) = (Plant::of(layout), Atlas::of(layout));
-        let mut seats = FxHashMap::<_, Vec<_>>::default();
-        for fitting in layout.shapes().filter(|shape| is_fitting(shape.kind())) {
-            let mut seat = |pipe, span| {
-                seats.entry(pipe).or_default().push(Seat {
-                    name: fitting.name(),
-                    fitting: Some(fitting),
-                    span,
-                });
-            };
-            if plant.body(fitting.slot()).is_none() {
-                plant.tied_to(Part::fitting(fitting.slot())).for_each(|pipe| seat(pipe, None));
-            }
-            for (pipe, contact) in plant.contacts(&atlas, fitting.slot()) {
-                match contact {
-                    Contact::Joint(span) => seat(pipe, Some(span)),
-                    Contact::Doubt(_) => seat(pipe, None),
-                    Contact::Crossing => {}
-                }
-            }
-        }
-        seats.values_mut().for_each(|it| it.sort_by_key(|it| (it.span, it.fitting.map(|it| it.id()))));
-        Self { plant, seats }
+        Self { plant: Plant::of(layout), atlas: Atlas::of(layout), lacking: FxHashMap::default() }
     }
 
-    /// Adds a fitting that the layout lacks, unless the pipe has one of its name.
+    /// Adds a shape that the layout lacks. It does not count if the pipe has a fitting of its name.
     pub fn add_lacking(&mut self, pipe: u32, name: &'a str, span: Option<[i64; 2]>) {
-        let seats = self.seats.entry(pipe).or_default();
-        if seats.iter().all(|it| it.name != name) {
-            let place = seats.partition_point(|it| it.span <= span);
-            seats.insert(place, Seat { name: name.into(), fitting: None, span });
-        }
+        self.lacking.entry(pipe).or_default().push(Seat {
+            name: name.into(),
+            fitting: None,
+            span,
+            berths: Vec::new(),
+        });
     }
 
-    /// Those that shorten a pipe, or may.
-    pub fn bearing_on(&self, pipe: u32) -> impl Iterator<Item = &Seat<'a>> {
-        let seats = self.seats.get(&pipe).into_iter().flatten();
-        seats.filter(move |it| it.span.is_none_or(|span| self.plant.is_shortened_by(pipe, span)))
-    }
-
-    /// The stretches of a pipe's centre line that no fitting takes up. `None` if its place, or that of one of its fittings,
-    /// is an error, or if it cannot be told whether a fitting is in it.
-    pub fn pieces(&self, pipe: ShapeView) -> Option<Vec<Piece<'_>>> {
-        let length = self.plant.line(pipe.slot())?.length();
-        let seats = self.seats.get(&pipe.slot()).into_iter().flatten();
-        let spans = seats.map(|it| Some((it.span?.map(|at| at.clamp(0, length)), Some(&*it.name))));
-        let (mut pieces, mut reached, mut last) = (Vec::new(), 0, None);
-        for span in spans.chain([Some(([length; 2], None))]) {
-            let ([start, end], fitting) = span?;
-            if start - reached >= if fitting.or(last).is_some() { SHORTEST_PIECE } else { 1 } {
-                pieces.push(Piece { length: start - reached, between: [last, fitting] });
-            }
-            if end >= reached {
-                (reached, last) = (end, fitting);
+    fn seats(&self, pipe: u32) -> Vec<Seat<'a>> {
+        let mut seats = self.plant.seats(&self.atlas, pipe);
+        for seat in self.lacking.get(&pipe).into_iter().flatten() {
+            let is_here = || {
+                let other = self.plant.layout.shape(&seat.name);
+                other.is_some_and(|it| {
+                    seat.span.is_none() && self.plant.tied_to_pipe(pipe).contains(&it.slot())
+                })
+            };
+            if seats.iter().all(|it| it.name != seat.name) && !is_here() {
+                seats.insert(seats.partition_point(|it| it.span <= seat.span), seat.clone());
             }
         }
-        Some(pieces)
+        seats
+    }
+
+    /// Those that shorten a pipe as they are drawn, or may.
+    pub fn bearing_on(&self, pipe: u32) -> impl Iterator<Item = Seat<'a>> {
+        self.seats(pipe)
+            .into_iter()
+            .filter(move |it| it.span.is_none_or(|span| self.plant.is_shortened_by(pipe, span)))
+    }
+
+    /// The other shapes that decide how a pipe is cut.
+    pub fn inputs_of(&self, pipe: ShapeView<'a>) -> Vec<ShapeView<'a>> {
+        if let Some(cutting) = spec_of(pipe).and_then(|_| self.cutting(pipe)) {
+            return cutting.inputs.into_iter().filter_map(|slot| self.plant.layout.shape_at(slot)).collect();
+        }
+        let row = self.plant.row_of(pipe.slot(), pipe.slot()).ok().flatten().map(|row| row.shape);
+        self.bearing_on(pipe.slot())
+            .filter(|it| it.span.is_some())
+            .filter_map(|it| it.fitting)
+            .chain(row)
+            .collect()
+    }
+
+    /// The same with the pipes that are welded straight to it, or if it cannot be cut, all the piping that it touches.
+    pub fn all_around(&self, pipe: ShapeView<'a>) -> Vec<ShapeView<'a>> {
+        let (plant, slot) = (self.plant, pipe.slot());
+        let mut slots = self.cutting(pipe).map_or_else(
+            || {
+                let fittings =
+                    self.seats(slot).into_iter().filter_map(|it| it.fitting).chain(self.inputs_of(pipe));
+                plant.pipes_tied_to(slot).chain(fittings.map(|it| it.slot())).collect()
+            },
+            |it| [it.inputs, it.sequels].concat(),
+        );
+        slots.sort_unstable_by_key(|&it| plant.raw().shape_id(it));
+        slots.dedup();
+        slots.into_iter().filter_map(|it| plant.layout.shape_at(it)).collect()
+    }
+
+    /// The row that a flange, a valve or a tee is of, if its pipe has a specification.
+    pub fn row_of(&self, fitting: ShapeView<'a>) -> Option<Row<'a>> {
+        let plant = self.plant;
+        (plant.layout.reads(Reading::Specs) && is_fitting(fitting.kind()) && fitting.kind() != "pump")
+            .then_some(())?;
+        let berths =
+            plant.berths(&self.atlas, fitting.slot()).into_iter().filter_map(|it| Some((it.0, it.1?)));
+        let pipe = plant.pipe_sizing(fitting.slot(), &Vec::from_iter(berths))?;
+        plant.row_of(pipe, pipe).ok()?
+    }
+
+    /// All that lies along a pipe. `None` if that cannot be told, and then the problem list says why.
+    pub fn cutting(&self, pipe: ShapeView) -> Option<Cutting<'a>> {
+        self.plant.cut(&self.atlas, pipe.slot(), self.seats(pipe.slot())).ok()
+    }
+
+    /// The pieces of that.
+    pub fn pieces(&self, pipe: ShapeView) -> Option<Vec<Piece<'a>>> {
+        Some(self.cutting(pipe)?.pieces().collect())
+    }
+
+    /// Asks the same of each of some shapes, in order. Many are shared among threads.
+    pub fn for_each<T: Send>(
+        &self,
+        pipes: &[ShapeView<'a>],
+        ask: impl Fn(&Self, ShapeView<'a>) -> T + Sync,
+    ) -> Vec<T> {
+        let answers = |job: &[ShapeView<'a>]| Vec::from_iter(job.iter().map(|&pipe| ask(self, pipe)));
+        Crew::for_items(ITEMS_PER_PIPE * pipes.len())
+            .map(pipes.chunks(JOB_LENGTH), answers)
+            .into_iter()
+            .flatten()
+            .collect()
     }
 }

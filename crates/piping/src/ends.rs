@@ -96,6 +96,7 @@ impl<'a> Plant<'a> {
             (None, true) => return None,
             (Some(_), true) => (self.spot(part)?, None),
             (Some(_), false) => return self.report(self.astray(part)?, None),
+            (None, false) if let Some(step) = self.step_at(part) => return Some(step),
             (None, false) => (self.spot(part)?, self.astray(part).or_else(|| self.off_its_mount(part))),
         };
         let remedy = if is_declared { Remedy::Undeclare } else { Remedy::Declare }(attr(DECLARATIONS));

@@ -194,7 +194,7 @@ impl Plant<'_> {
             let (gap, bore) = (distance(at, nearest), self.raw().attr(part.shape, &Field::Bore)?);
             let is_held_short =
                 || gap / 2 <= self.solver().value(bore) && (0..2).all(|axis| self.holds_on(part, host, axis));
-            Some(gap <= ROUNDING || is_held_short())
+            Some((gap <= ROUNDING || is_held_short()) && self.is_level_with(part, host, gap))
         };
         judge().unwrap_or(false)
     }

@@ -8,6 +8,7 @@ mod cuts;
 mod ends;
 mod flow;
 mod geometry;
+mod heights;
 mod joints;
 mod list;
 mod nearby;
@@ -16,6 +17,10 @@ mod overlaps;
 mod problem;
 mod reversal;
 mod runs;
+mod seats;
+mod shop;
+mod space;
+pub mod spec;
 mod tags;
 mod twins;
 mod upgrade;
@@ -27,16 +32,20 @@ use loft_layout::raw::Raw;
 use loft_layout::{Layout, ShapeView, split_attribute};
 use loft_solver::Solver;
 
-pub use self::cuts::{Fittings, Piece, Seat, with_their_fittings};
+pub use self::cuts::{Fittings, with_all_that_cuts, with_their_fittings};
 pub use self::ends::EndView;
 pub use self::flow::{BENT_VALVES, FACING, FACINGS, VALVE_TYPE};
 pub use self::geometry::{Area, Line, Point, ROUNDING};
+pub use self::heights::HEIGHTS;
 pub use self::list::problem_part_of;
 use self::nearby::Atlas;
 pub use self::nearby::{Nearby, Sort};
 pub use self::order::{Guest, filled_ranks, out_of_order};
 pub use self::problem::{CheckPiping, Problem, ProblemKind, Remedy};
 pub use self::reversal::TURNED_ROUND;
+pub use self::seats::Seat;
+pub use self::shop::{Cutting, Derived, Form, Item, Piece, Stretch};
+pub use self::space::{DEGREE, Run, Spot};
 pub use self::tags::TAGS;
 pub use self::upgrade::UPGRADE_REASON;
 
@@ -156,6 +165,15 @@ pub trait ShapePiping<'a> {
     /// The fittings and branches along a pipe, from its start on.
     fn guests(self) -> Vec<Guest<'a>>;
 
+    /// A pipe's centre line in space, unless one of its numbers is an error.
+    fn run(&self) -> Option<Run>;
+
+    /// The height of any other shape, if it has one: its own, or that of a fitting's pipes.
+    fn height(&self) -> Option<i64>;
+
+    /// All that lies along a pipe, if that can be told.
+    fn cutting(self, index: &dyn Nearby) -> Option<Cutting<'a>>;
+
     /// Whether it is placed by both ends of a pipe, and so holds neither.
     fn rides_on(self, pipe: ShapeView) -> bool;
 
@@ -213,6 +231,21 @@ impl<'a> ShapePiping<'a> for ShapeView<'a> {
 
     fn guests(self) -> Vec<Guest<'a>> {
         Plant::of(self.layout()).guests(self.slot(), false)
+    }
+
+    fn run(&self) -> Option<Run> {
+        Plant::of(self.layout()).run(self.slot())
+    }
+
+    fn height(&self) -> Option<i64> {
+        let plant = Plant::of(self.layout());
+        let pipes = if astray::is_fitting(self.kind()) { plant.pipes_of(self.slot()) } else { Vec::new() };
+        plant.height_of(self.slot(), &pipes)
+    }
+
+    fn cutting(self, index: &dyn Nearby) -> Option<Cutting<'a>> {
+        let plant = Plant::of(self.layout());
+        plant.cut(index, self.slot(), plant.seats(index, self.slot())).ok()
     }
 
     fn rides_on(self, pipe: ShapeView) -> bool {

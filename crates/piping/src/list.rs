@@ -146,5 +146,6 @@ impl Plant<'_> {
         self.find_overlaps(index, shape, found);
         found.extend(self.passages(shape));
         found.extend(self.disorder(shape).or_else(|| self.missed_turn(shape)));
+        self.find_shop_problems(index, shape, found);
     }
 }

@@ -54,7 +54,7 @@ impl Plant<'_> {
             kind if is_fitting(kind) => (Sort::Fitting, self.body(shape)?.bounds),
             _ => return None,
         };
-        (bounds[0] != bounds[1]).then_some((sort, bounds))
+        (bounds[0] != bounds[1] || sort == Sort::Pipe && self.is_riser(shape)).then_some((sort, bounds))
     }
 
     /// Just the shapes of a sort whose bounds meet an area, so that every index gives the same.

@@ -11,7 +11,6 @@ use loft_layout::raw::{PIPE_KIND, RECORDED_RANKS};
 use loft_layout::{Field, MAX_LENGTH};
 use loft_solver::in_range;
 
-use crate::astray::ENDS;
 use crate::geometry::{ROUNDING, distance};
 use crate::joints::Part;
 use crate::{EndView, Plant, Problem, ProblemKind, RANKS, Remedy};
@@ -102,15 +101,7 @@ impl<'a> Plant<'a> {
         let Some(line) = (self.raw().kind(pipe) == PIPE_KIND).then(|| self.line(pipe)).flatten() else {
             return Vec::new();
         };
-        let positions = ENDS.as_flattened().iter().filter_map(|field| self.raw().attr(pipe, field));
-        // A seat names all four.
-        let mut ties = Vec::from_iter(positions.flat_map(|it| self.solver().constraints_at(it)));
-        ties.sort_unstable_by_key(|it| it.0);
-        ties.dedup();
-        let terms = ties.into_iter().flat_map(|it| self.solver().terms(it));
-        let mut shapes = Vec::from_iter(terms.map(|it| self.solver().owner(it)).filter(|&it| it != pipe));
-        shapes.sort_unstable();
-        shapes.dedup();
+        let shapes = self.tied_to_pipe(pipe);
         let guest = |part| {
             let (rank, is_stated) = self.rank_of(part).unzip();
             ((rank.is_some() || !only_ranked) && self.is_guest(part, pipe)).then_some(())?;

@@ -36,7 +36,9 @@ impl Plant<'_> {
 
     /// The pipe that a fitting is seated on and touches, if it reaches past an end of that. A tee may.
     fn pipe_overhung(self, fitting: u32) -> Option<u32> {
-        let pipe = self.pipe_seating(fitting).filter(|_| self.raw().kind(fitting) != "tee")?;
+        let pipe = self
+            .pipe_seating(fitting)
+            .filter(|&it| self.raw().kind(fitting) != "tee" && !self.is_riser(it))?;
         let (body, line) = (self.body(fitting)?, self.line(pipe)?);
         let axis = self.stated_facing(fitting).map_or(line.major_axis(), |it| it % 2);
         let [start, end] = body.span_on(line, body.size()[axis]);

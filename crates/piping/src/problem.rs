@@ -40,6 +40,18 @@ pub enum ProblemKind {
     Double,
     /// A piece of equipment has the tag of an older one.
     Tag,
+    /// Two systems are joined with no valve between them.
+    System,
+    /// A height is no length, or an end or a fitting is not at the height of its pipe.
+    Height,
+    /// A pipe's specification lacks a row or a figure that it needs.
+    Spec,
+    /// No fitting suits the pipes that meet at a place.
+    Joint,
+    /// A pipe has no room for its fittings.
+    Short,
+    /// A frozen pipe is cut by something that is not frozen.
+    Recut,
 }
 
 impl ProblemKind {
@@ -68,6 +80,12 @@ impl ProblemKind {
             Self::Through => "through",
             Self::Double => "double",
             Self::Tag => "tag",
+            Self::System => "system",
+            Self::Height => "height",
+            Self::Spec => "spec",
+            Self::Joint => "joint",
+            Self::Short => "short",
+            Self::Recut => "recut",
         }
     }
 }

@@ -51,8 +51,11 @@ impl Plant<'_> {
         let leaves = |end: Part| {
             self.is_joined_to(end, host) && self.line_from(end).is_some_and(|it| body.is_left_by(it))
         };
-        let passes =
-            |&(near, line): &(Part, Line)| body.is_cut_by(line) && !self.parts_of(near.shape).any(leaves);
+        let passes = |&(near, line): &(Part, Line)| {
+            body.is_cut_by(line)
+                && !self.parts_of(near.shape).any(leaves)
+                && !self.has_left_the_height_of(end, near.shape)
+        };
         run.into_iter()
             .skip(if is_meant { inside + 1 } else { 0 })
             .filter(passes)

@@ -12,6 +12,7 @@ impl ProblemKind {
     /// Whether no release since 0.4.0 has listed more of this kind.
     pub fn is_as_in_0_4_0(self) -> bool {
         !self.is_contact()
+            && self < Self::System
             && !matches!(self, Self::Unset | Self::Twin | Self::Double | Self::Slope | Self::Order)
     }
 }

@@ -14,7 +14,7 @@ impl Plant<'_> {
                 ProblemKind::Twin
             }
             _ if value == ERROR || !(field.is_text() || in_range(value)) => ProblemKind::Error,
-            _ if value == 0 && raw.is_unset(attr) => ProblemKind::Unset,
+            _ if value == 0 && raw.is_unset(attr) && !self.is_height(field, attr) => ProblemKind::Unset,
             Field::W | Field::H | Field::Bore if value < 0 => ProblemKind::Negative,
             _ => return None,
         };

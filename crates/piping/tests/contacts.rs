@@ -54,7 +54,7 @@ impl Yard {
             return "?".into();
         };
         let words = pieces.iter().map(|piece| {
-            let [from, to] = piece.between.map(Option::unwrap_or_default);
+            let [from, to] = piece.between.clone().map(Option::unwrap_or_default);
             format!("{from} {} {to}", format_mm(piece.length)).trim().to_owned()
         });
         Vec::from_iter(words).join(", ")

@@ -39,6 +39,9 @@ pub struct Release {
     /// Whether that query heeds every digit of a text, and its file names the fittings that it lacks, as since 0.5.0.
     #[serde(rename = "exact", default, skip_serializing_if = "std::ops::Not::not")]
     pub is_exact: bool,
+    /// Whether its bills say which allowances they have, as since 0.6.0. An older one's keep their bytes.
+    #[serde(rename = "allowances", default, skip_serializing_if = "std::ops::Not::not")]
+    pub states_allowances: bool,
     /// A sentence about a name in that query that was perhaps misspelt.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub doubt: Option<String>,

@@ -290,7 +290,7 @@ impl Stage {
                 }
                 Op::Freeze(_) => !is_again && !self.past.rejected.contains(&id),
                 Op::Thaw(_) => !self.past.rejected.contains(&id),
-                Op::Start { .. } | Op::OneValue => true,
+                Op::Start { .. } | Op::OneValue | Op::TurnOn(_) => true,
                 _ => matches!(op, Op::Write { .. } | Op::Template(_) | Op::Remove { .. } | Op::Delete { .. }),
             });
             if !is_again {

@@ -69,9 +69,11 @@ export type Outcome = "done" | "outdated" | "refused";
 
 export type Overlay = { bounds: Rect | null, selected: number, handles: Array<PlacedHandle>, links: Array<Link>, marks: Array<Mark>, };
 
-export type Panel = { selected: number, names: Array<string>, system: string | null, shape: Shape | null, frozen: [Freeze, number] | null, breached: Array<Freeze>, recipes: Array<Recipe>, undo: string | null, redo: string | null, problem: Problem | null, };
+export type Panel = { selected: number, names: Array<string>, system: string | null, shape: Shape | null, piping: Piping | null, frozen: [Freeze, number] | null, breached: Array<Freeze>, recipes: Array<Recipe>, undo: string | null, redo: string | null, problem: Problem | null, };
 
 export type Pin = { thread: string, at: Point, comments: number, };
+
+export type Piping = { spec: string, heights: [string, string], parts: Array<[string, string]>, };
 
 export type PlacedHandle = { handle: Handle, at: Point, };
 
@@ -102,6 +104,8 @@ export type Side = "low" | "middle" | "high";
 export type Sought = { on: Subject | null, state: ThreadState | null, words: string, };
 
 export type Source = { attribute: string, shape: string, value: string, how: How, writer: string, own: boolean, timeMs: number, };
+
+export type Specs = { specs: { name: string, pipes: number, rows: Record<string, number | string | boolean | null>[] }[], pipes_without: number, turned_off: string[] };
 
 export type State = "source" | "follows" | "rides" | "locked" | "frozen" | "measured";
 
@@ -187,6 +191,11 @@ export type Calls = {
   setValue: [{ shape: string, field: string, typed: string, }, boolean];
   addAttribute: [{ shape: string, field: string, typed: string, }, boolean];
   setAll: [{ field: string, typed: string, }, boolean];
+  /** Of the selected pipes' starts or ends, or of both. */
+  setHeight: [{ last: boolean | null, typed: string, }, boolean];
+  setSpec: [{ typed: string, }, boolean];
+  addRiser: [{ typed: string, }, boolean];
+  specs: [Record<symbol, never>, Specs];
   setSystem: [{ system: string, }, boolean];
   delete: [Record<symbol, never>, boolean];
   /** A deletion that waits for the clipboard, or for an answer, takes what was selected when it began. */

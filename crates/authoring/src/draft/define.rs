@@ -213,6 +213,7 @@ impl Draft<'_> {
         let problem = match found.map(|it| it.0).or_else(new) {
             Some(found) if position.is_some() || found.name() == field => return Ok(found.is_text()),
             Some(_) => format!("{name}.{field} is a derived name, which a new equation cannot use"),
+            None if self.is_height(shape, field) => return Ok(false),
             None => format!("{name}, a {}, has no attribute {field:.80}", self.layout.raw().kind(shape)),
         };
         Err(Refusal::new(Reason::Unknown, problem))

@@ -11,6 +11,7 @@ mod naming;
 mod order;
 mod origin;
 mod post;
+mod readings;
 mod removals;
 mod rivals;
 mod steady;
@@ -122,6 +123,8 @@ struct Draft<'a> {
     new_output: Option<(u32, loft_layout::Field)>,
     has_thaw: bool,
     loosens: bool,
+    /// For each reading, whether its names meant something else before the edit, once that matters.
+    passed_names: Option<[bool; 2]>,
     left_out: Vec<String>,
     /// The attributes that were held when they were asked to have these values.
     held: Vec<(String, Value)>,
@@ -237,6 +240,7 @@ fn draft(
         new_output: None,
         has_thaw: false,
         loosens: false,
+        passed_names: None,
         left_out: Vec::new(),
         held: Vec::new(),
         outset: request.is_shift().then(Outset::default),
@@ -245,6 +249,7 @@ fn draft(
     let start = if request.takes_back() { Some(FIRST_OP_TAKING_BACK + start.unwrap_or(0)) } else { start };
     let outcome = start.into_iter().try_for_each(|at| draft.push(Op::Start { at }));
     let outcome = outcome.and_then(|()| draft.check_writer(request)).and_then(|()| draft.request(request, 0));
+    let outcome = outcome.and_then(|()| draft.turn_on_what_is_new());
     let outcome = outcome.and_then(|()| draft.loosen()).and_then(|()| draft.note_shift());
     let outcome = outcome.and_then(|()| draft.check_growth()).and_then(|()| draft.record_newcomers(&retied));
     let outcome = outcome.and_then(|()| draft.name_displaced());
@@ -289,6 +294,10 @@ impl Draft<'_> {
         if !matches!(request, Request::Gesture(_) | Request::Close { .. } | Request::TakeBack { .. }) {
             self.catch_up();
         }
+        if request.stated().is_some_and(|(_, text)| text.contains('z') || text.contains(loft_layout::LENGTH))
+        {
+            self.turn_on_what_is_new()?;
+        }
         match request {
             Request::Create { shape, kind, values } => self.create(shape, kind, values),
             Request::Set { values } => self.set(values),
@@ -311,6 +320,7 @@ impl Draft<'_> {
             Request::Unpost { name } => self.unpost(name),
             Request::RecordOrder { pipes } => self.record_order_of(pipes),
             Request::Shift => Ok(()),
+            &Request::TurnOn(reading) => self.turn_on(reading),
             Request::Loosen => {
                 self.loosens = true;
                 Ok(())
@@ -387,6 +397,7 @@ impl Draft<'_> {
 
     fn push(&mut self, op: Op) -> Result<(), Refusal> {
         let priority = self.admit(&op)?;
+        self.note_names_in_use(&op);
         if !matches!(op, Op::Write { .. } | Op::Gesture(_) | Op::Incidental | Op::Intent(_)) {
             self.exposed.own.clear();
         }
@@ -399,6 +410,7 @@ impl Draft<'_> {
     /// The same for a write to a shape that this edit has just made, which is taken back with that.
     fn push_first_value(&mut self, op: Op) -> Result<(), Refusal> {
         let priority = self.admit(&op)?;
+        self.note_names_in_use(&op);
         self.layout.raw_mut().apply_op(&mut self.context, priority, &op);
         self.ops.push(op);
         Ok(())

@@ -13,6 +13,7 @@ pub(super) enum Undo {
     DropCheck(Id),
     DropFreeze(Id),
     DropOneValue,
+    DropReading(loft_layout::Reading),
     DropPost(Id, Box<Post>),
     RestorePost(Id, Box<Post>),
     RestoreCheck(Box<CheckRecord>),
@@ -40,6 +41,7 @@ impl Draft<'_> {
         match op {
             Op::Check { .. } => self.undo.push(Undo::DropCheck(priority)),
             Op::Freeze(_) | Op::Thaw(_) => self.undo.push(Undo::DropFreeze(priority)),
+            &Op::TurnOn(it) => self.undo.extend((!layout.reads(it)).then_some(Undo::DropReading(it))),
             Op::OneValue => self.undo.push(Undo::DropOneValue),
             Op::Uncheck { check } => {
                 self.undo.extend(layout.raw().find_check(check.resolve(edit)).map(restore_check))
@@ -112,6 +114,7 @@ impl Draft<'_> {
                 Undo::DropConstraint(id) => layout.raw_mut().remove(id, None),
                 Undo::DropCheck(id) => layout.raw_mut().remove_check(id),
                 Undo::DropFreeze(id) => layout.raw_mut().drop_freeze(id),
+                Undo::DropReading(reading) => layout.raw_mut().set_reading(reading, false),
                 Undo::DropOneValue => layout.raw_mut().forget_one_value(),
                 Undo::DropPost(id, post) => layout.raw_mut().remove_post(id, &post.name),
                 Undo::RestorePost(id, post) => layout.raw_mut().add_post(id, *post),

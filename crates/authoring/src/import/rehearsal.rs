@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use loft_layout::{
-    Crew, Edit, Gesture, Handle, Id, Layout, Load, Op, Priority, Refusal, Request, Role, Writer,
+    Crew, Edit, Gesture, Handle, Id, Layout, Load, Op, Priority, Reading, Refusal, Request, Role, Writer,
 };
 use rustc_hash::FxHashSet;
 
@@ -51,12 +51,19 @@ impl Rehearsal {
     pub fn add(&mut self, layout: &mut Layout, requests: Vec<Request>) -> Result<(), Refusal> {
         let (request, last) = (Request::Batch(requests).in_gesture(GESTURE), self.last.take());
         let crew = Crew::for_items(last.as_ref().map_or(0, |(edit, _)| THING_WEIGHT * edit.ops.len()));
+        let in_use = Reading::ALL.map(|it| layout.passes_over(it));
         // Its ops are sent as they are, at any level, and nobody else can write to its shapes.
         let author = || layout.authoring_with_fixed_types(|layout| layout.author(self.writer, 0, &request));
         let (packed, authored) = crew.both(|| last.map(packed), author);
         self.loads.extend(packed);
         let authored = authored?;
         assert_eq!(authored.edit.time, self.first_us + self.loads.len() as u64, "somebody else has edited");
+        // The load itself will turn them on, when it is made for good.
+        for (reading, was_in_use) in Reading::ALL.into_iter().zip(in_use) {
+            if !was_in_use && layout.passes_over(reading) {
+                layout.raw_mut().set_reading(reading, true);
+            }
+        }
         self.moved += authored.moved;
         self.note_outward(&authored.edit);
         self.last = Some((authored.edit, request));

@@ -192,6 +192,11 @@ calls! { |editor, host, layout|
     AddAttribute(shape: String, field: String, typed: String) -> bool =
         editor.add_attribute(host, &shape, &field, &typed);
     SetAll(field: String, typed: String) -> bool = editor.set_all(host, &field, &typed);
+    /// Of the selected pipes' starts or ends, or of both.
+    SetHeight(last: Option<bool>, typed: String) -> bool = editor.set_height(host, last, &typed);
+    SetSpec(typed: String) -> bool = editor.set_spec(host, &typed);
+    AddRiser(typed: String) -> bool = editor.add_riser(host, &typed);
+    Specs() -> crate::specs::Specs = crate::specs::Specs::of(layout);
     SetSystem(system: String) -> bool = editor.set_system(host, &system);
     Delete() -> bool = editor.delete(host);
     /// A deletion that waits for the clipboard, or for an answer, takes what was selected when it began.

@@ -17,7 +17,7 @@ use serde::Serialize;
 
 pub use self::mend::{clearing_declarations, unwatching};
 pub use self::offset::{Room, offset_of};
-pub use self::ports::{Port, attachment, is_tied};
+pub use self::ports::{Port, attachment, is_tied, port_at};
 pub use self::resize::Handle;
 use self::resize::Resize;
 pub use self::route::Route;

@@ -1,12 +1,13 @@
 //! The places where a pipe can attach, and what holds it there.
 
 use loft_layout::{CheckView, Layout, ShapeView, attribute_name, format_mm};
-use loft_piping::{MOUNTS, ROUNDING};
+use loft_piping::{MOUNTS, ROUNDING, Run, ShapePiping};
 
 use super::joined::{Stretch, checks_on_end, hosts};
 use crate::Editor;
 use crate::figure::{Figure, SYSTEM, Symbol, end_field, text};
 use crate::geometry::{AXES, Axis, Point, Rect, Side};
+use crate::heights::{free_end, port_onto};
 use crate::rules::{Rule, about};
 use crate::ties::{Tie, square_check};
 
@@ -83,7 +84,7 @@ impl Port {
                 [Tie::check(rule.text(across.other(), &[pipe, owner]))].into_iter().chain(square).collect()
             }
             // Two pipes in line could fold back over each other. At a corner either way is sound.
-            (Symbol::Pipe, None) if self.figure.course() == axis => {
+            (Symbol::Pipe, None) if self.figure.course() == axis && self.figure.from != self.figure.to => {
                 let own_run = self.figure.to - self.figure.from;
                 vec![direction(pipe, axis, run[axis]), direction(owner, axis, own_run[axis])]
             }
@@ -197,7 +198,7 @@ fn ports_of(owner: &str, figure: &Figure, near: Point) -> Vec<Port> {
 }
 
 /// The place on a shape that is exactly at a point of it. One that is no port keeps its distance from the nearest.
-pub(super) fn port_at(layout: &Layout, shape: ShapeView, at: Point) -> Option<Port> {
+pub fn port_at(layout: &Layout, shape: ShapeView, at: Point) -> Option<Port> {
     let ports = ports_of(&shape.name(), &Figure::of(layout, shape), at).into_iter();
     let ports = ports.filter(|port| port.heading.is_none() || !port.figure.is_slanted());
     let off_its_side = |port: &Port| port.heading.map_or(0, |axis| port.at[axis].abs_diff(at[axis]));
@@ -355,10 +356,16 @@ impl Editor {
         allowed: impl Fn(ShapeView) -> bool,
     ) -> Option<Port> {
         let near = self.shapes_near(layout, point, self.camera.length(PORT_PX)).into_iter();
-        self.port_among(
-            near.filter(|&(shape, _)| allowed(shape)).map(|(it, figure)| (it.name().into(), figure)),
-            point,
-        )
+        let near = Vec::from_iter(near.filter(|&(shape, _)| allowed(shape)));
+        let port = self.port_among(near.iter().map(|&(it, figure)| (it.name().into(), figure)), point)?;
+        // Where a pipe ends on a riser that leads nowhere yet, a run goes on from the riser.
+        let is_open_riser = |(shape, figure): &&(ShapeView, Figure)| {
+            figure.from == port.at
+                && figure.symbol == Symbol::Pipe
+                && shape.run().is_some_and(Run::is_riser)
+                && free_end(*shape).is_some()
+        };
+        near.iter().find(is_open_riser).and_then(|it| port_onto(layout, it.0, port.at)).or(Some(port))
     }
 
     /// The port that a point means, among some shapes that need not exist yet.

@@ -1,13 +1,15 @@
 //! Drawing a pipe run: level and upright pipes through some points, tied so that they stay joined and square, and
 //! watched for all that ties cannot hold.
 
-use loft_layout::{Layout, Request, Value, attribute_name};
+use loft_layout::{Layout, Reading, Request, Value, attribute_name};
+use loft_piping::{HEIGHTS, Run, ShapePiping};
 use serde::Serialize;
 
 use super::Port;
 use super::leg::{Leg, turn_at};
 use crate::figure::{Figure, SYSTEM, Symbol, end_field, figures};
 use crate::geometry::{AXES, MM, Point, Rect};
+use crate::heights::{height_at, spec_at};
 use crate::ties::Tie;
 use crate::{Editor, Host};
 
@@ -38,6 +40,15 @@ pub struct Route {
 impl Route {
     fn pipes(&self) -> impl DoubleEndedIterator<Item = Figure> + ExactSizeIterator {
         self.corners.windows(2).map(|pair| Figure::pipe(pair[0], pair[1]))
+    }
+
+    /// That of the first of its ports that has one.
+    fn height(&self, layout: &Layout) -> i64 {
+        self.ends
+            .iter()
+            .flatten()
+            .find_map(|port| height_at(layout.shape(&port.owner)?, port.at))
+            .unwrap_or(0)
     }
 
     /// All that holds and watches its pipes, given their ids.
@@ -145,7 +156,15 @@ impl Editor {
         let area = bodies.iter().copied().fold(Rect::between(from, to), Rect::union).grown(2 * berth);
         // Between two of its clicks, the user has chosen the way.
         let most = if ends.iter().any(|(_, port)| port.is_some()) { MOST_NEIGHBOURS } else { 0 };
-        let near = self.scene.near(area, 0).take(most).filter_map(figures(layout));
+        let height = route.height(layout);
+        let is_in_the_way = |&slot: &u32| {
+            let run =
+                layout.shape_at(slot).filter(|_| layout.reads(Reading::Heights)).and_then(|it| it.run());
+            run.is_none_or(|Run(ends)| {
+                !ends.iter().all(|it| it[2] < height) && !ends.iter().all(|it| it[2] > height)
+            })
+        };
+        let near = self.scene.near(area, 0).take(most).filter(is_in_the_way).filter_map(figures(layout));
         // Going straight back shortens the last pipe.
         let own = route.pipes().filter(|_| most > 0 || Figure::pipe(from, to).heading().is_none());
         let pipes: Vec<Figure> = near.filter(|figure| figure.symbol == Symbol::Pipe).chain(own).collect();
@@ -168,6 +187,11 @@ impl Editor {
         let ports = || route.ends.iter().flatten();
         let system = ports().map(|port| port.system(layout)).find(|it| !it.is_empty()).unwrap_or(system);
         let bore = ports().map(|port| port.figure.bore).find(|&bore| bore > 0).unwrap_or(USUAL_BORE);
+        let height = Some(route.height(layout)).filter(|&it| it != 0);
+        let heights =
+            height.into_iter().flat_map(|it| [0, 1].map(|end| (HEIGHTS[end].into(), Value::Number(it))));
+        let inherited =
+            Vec::from_iter(heights.chain(ports().find_map(|port| spec_at(layout.shape(&port.owner)?))));
         let create = |(name, pipe): (&String, Figure)| {
             let numbers = ["x1", "y1", "x2", "y2", "bore"]
                 .into_iter()
@@ -175,12 +199,14 @@ impl Editor {
             let mut values: Vec<_> =
                 numbers.map(|(field, number)| (field.into(), Value::Number(number))).collect();
             values.extend((!system.is_empty()).then(|| (SYSTEM.into(), Value::Text(system.into()))));
+            values.extend(inherited.iter().cloned());
             Request::Create { shape: name.clone(), kind: Symbol::Pipe.catalogue().0.into(), values }
         };
         let pipes: Vec<Request> = names.iter().zip(route.pipes()).map(create).collect();
         let ties = route.ties(layout, &names);
         self.end_drag();
         let drawn = self.tie_up(host, &pipes, ties);
+        self.bridge(host, &names[names.len() - 1], true);
         self.history.close("Draw pipe");
         self.select_named(host.layout(), &names);
         drawn

@@ -160,6 +160,7 @@ impl Step {
                 | Request::Shift
                 | Request::Loosen
                 | Request::RecordOrder { .. }
+                | Request::TurnOn(_)
                 | Request::TakeBack { .. }
                 | Request::Freeze { .. }
                 | Request::Thaw { .. }

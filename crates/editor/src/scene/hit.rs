@@ -45,7 +45,12 @@ impl Editor {
             let [width, height] = figure.bounds().size().0.map(i128::from);
             // A pipe loses to the fittings on it, and wins over the equipment under it.
             let pipe = i128::from((figure.bore * 6).max(margin * 4));
-            if figure.symbol.is_line() { pipe * pipe } else { width * height }
+            // A riser wins over the pipes that end on it.
+            if figure.symbol.is_line() {
+                pipe * pipe - i128::from(figure.from == figure.to)
+            } else {
+                width * height
+            }
         };
         let near = self.shapes_near(layout, point, margin).into_iter();
         let best = near.min_by_key(|(shape, figure)| {

@@ -22,8 +22,8 @@ const HALO_PX: f64 = 12.0;
 /// What to draw, in pixels from the view's corner.
 #[derive(Default, PartialEq)]
 pub struct Picture {
-    /// For each shape: symbol, colour, marks, two corners (or ends), and a pipe's bore or a symbol's pose. In the
-    /// order of drawing.
+    /// For each shape: symbol, colour, marks, two corners (or ends), and a pipe's bore or a symbol's pose. A riser's
+    /// bore is negative. In the order of drawing.
     pub shapes: Vec<f64>,
     /// For each label: centre, font size to half a pixel, and greatest width. Changing the font is slow, so
     /// they are in order of size.
@@ -107,8 +107,11 @@ impl Editor {
             let ([x1, y1], [x2, y2]) = (camera.screen(figure.from), camera.screen(figure.to));
             let [symbol, colour, marks] = [figure.symbol as u8, figure.colour, marks].map(f64::from);
             let print = print(slot, figure);
-            let detail =
-                if figure.symbol.is_line() { camera.pixels(figure.bore) } else { print.pose().code() };
+            let detail = match figure.symbol.is_line() {
+                true if print.is_riser() => -camera.pixels(figure.bore.max(1)),
+                true => camera.pixels(figure.bore),
+                false => print.pose().code(),
+            };
             if figure.bounds().grown(figure.bore / 2).meets(seen) {
                 picture.shapes.extend([symbol, colour, marks, x1, y1, x2, y2, detail]);
             }

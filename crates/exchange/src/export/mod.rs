@@ -101,7 +101,7 @@ pub struct Exported {
     pub left_out: Vec<String>,
     /// What else it lacks.
     pub shortfall: Option<Shortfall>,
-    /// For a bill, a sentence about a name in its query that is perhaps misspelt.
+    /// For a bill, a sentence about a name in its query that is perhaps misspelt, or else about an old release's allowances.
     pub note: Option<String>,
 }
 
@@ -135,7 +135,7 @@ impl fmt::Display for Shortfall {
         match self {
             Self::Unmeasured(rows) => write!(
                 formatter,
-                "the length is #error in {rows} of the rows, since a place is an error or a fitting may or may not be in a pipe: see the problem list"
+                "the length is #error in {rows} of the rows, since it cannot be told how a pipe is to be cut: see the problem list"
             ),
             Self::Unplaced(id) => write!(
                 formatter,
@@ -232,10 +232,10 @@ fn layout_file(
     let hold =
         |query: &Query| query.shapes(layout).inspect(|shape| is_held[shape.slot() as usize] = true).count();
     let shapes = query.map_or(layout.shape_count(), hold);
+    let is_part = query.is_some() || !lacks.is_empty();
+    let lacks = if is_part { crate::lacks::complete_part(layout, lacks, &mut is_held) } else { Vec::new() };
     let holds = |shape: ShapeView| is_held[shape.slot() as usize];
     loft_formats::write_part(layout, holds, format == Format::Jsonl, &mut output)?;
-    let is_part = query.is_some() || !lacks.is_empty();
-    let lacks = if is_part { crate::lacks::of_part(layout, lacks, holds) } else { Vec::new() };
     // An old release's file keeps its bytes.
     if query.is_some_and(Query::is_of_old_release) && !lacks.is_empty() {
         return Ok(Exported { shapes, shortfall: Some(Shortfall::Fittings(lacks)), ..Exported::default() });

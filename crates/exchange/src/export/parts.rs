@@ -5,14 +5,15 @@ use std::io::{self, Write};
 
 use loft_editor::print::Print;
 use loft_layout::{Field, Value, WrittenBy, format_mm};
+use loft_piping::{Run, ShapePiping};
 use rustc_hash::FxHashMap;
 
 use super::sheet::{Sheet, write_each};
+use crate::Shortfall;
 use crate::parts::merge::as_text;
 use crate::parts::stamp::{MARKED, Mark, NUL, REST, STAMP, Stamp};
 use crate::parts::table::heading_of;
 use crate::plan::file_writer;
-use crate::{Area, Shortfall};
 
 const COLUMNS: [&str; 11] = [
     "id",
@@ -103,7 +104,9 @@ fn row(print: &Print, further: &[String], source: Option<&str>) -> Vec<String> {
     };
     let [id, kind] = [&shape.name(), shape.kind()].map(guarded);
     let [length, x, y, width, height] = match print.symbol() {
-        "pipe" if print.is_broken() => [ERROR.into(), cell("x1"), cell("y1"), String::new(), String::new()],
+        "pipe" if print.is_broken() || shape.run().is_none() => {
+            [ERROR.into(), cell("x1"), cell("y1"), String::new(), String::new()]
+        }
         "pipe" => [format_mm(length(print)), cell("x1"), cell("y1"), String::new(), String::new()],
         _ => [String::new(), cell("x"), cell("y"), cell("w"), cell("h")],
     };
@@ -134,11 +137,9 @@ fn row(print: &Print, further: &[String], source: Option<&str>) -> Vec<String> {
     row
 }
 
-/// To the nearest micrometre.
-pub fn length(pipe: &Print) -> i64 {
-    let squared: i128 =
-        Area::between(pipe.ends()).size().into_iter().map(|side| i128::from(side).pow(2)).sum();
-    (((squared * 4).isqrt() + 1) / 2) as i64
+/// In space, to the nearest micrometre.
+fn length(pipe: &Print) -> i64 {
+    pipe.shape.run().map_or(0, Run::length)
 }
 
 /// The parts of a text, each with whether it is the first. A spreadsheet that expects another separator makes a cell of each.

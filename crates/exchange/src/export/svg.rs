@@ -63,6 +63,15 @@ fn symbol(print: &Print, layer: &Layer, weight: f64, output: &mut impl Write) ->
     let [from, to] = print.ends();
     let [[x1, y1], [x2, y2]] = [from, to].map(|point| point.map(mm).map(Mm));
     match print.symbol() {
+        "pipe" if print.is_riser() => {
+            let radius = mm(print.bore()).max(4.0 * weight);
+            let [ring, dot] = [radius, radius / 2.5].map(Mm);
+            write!(
+                output,
+                r#"<circle cx="{x1}" cy="{y1}" r="{ring}" fill="white"/><circle cx="{x1}" cy="{y1}" r="{dot}" fill="{}"/>"#,
+                layer.ink
+            )
+        }
         "pipe" => {
             let width = Mm((mm(print.bore()) * PIPE_WIDTH).max(weight));
             let cap = if Area::between(print.ends()).size().contains(&0) { "square" } else { "round" };

@@ -7,6 +7,7 @@ pub(crate) mod choices;
 mod further;
 mod mangled;
 pub(crate) mod merge;
+pub(crate) mod specs;
 pub(crate) mod stamp;
 pub(crate) mod table;
 mod trial;

@@ -70,7 +70,7 @@ fn quoted(cell: &str) -> String {
 }
 
 /// A heading's letters and digits, and any sign that changes its meaning.
-fn plain(heading: &str) -> String {
+pub fn plain(heading: &str) -> String {
     let heading = heading.to_lowercase().replace(['°', 'º'], "o");
     let letters = heading.replace(|char: char| !char.is_alphanumeric(), "");
     let is_idle = |char: char| char.is_alphanumeric() || char.is_whitespace() || "_-.,:/*()[]".contains(char);
@@ -156,8 +156,12 @@ fn is_own_headings(row: &StringRecord) -> bool {
 }
 
 impl<'a> Table<'a> {
-    /// Reads up to the headings.
-    pub fn open(text: &'a str) -> Result<Self, FormatError> {
+    /// Reads any list up to the row that the first of some tests takes for its headings, and gives that row's line.
+    pub fn at_headings(
+        text: &'a str,
+        tests: &[fn(&StringRecord) -> bool],
+        wanted: &str,
+    ) -> Result<(Self, Option<usize>), FormatError> {
         let top = crate::text::cut(text, MOST_TITLE_BYTES);
         let stated = top.trim_start_matches('"').strip_prefix("sep=").and_then(|rest| rest.bytes().next());
         let rows = |separator| reader(top, separator).into_records().flatten().take(MOST_TITLE_ROWS);
@@ -166,15 +170,12 @@ impl<'a> Table<'a> {
             let found = separators().filter_map(|it| Some((rows(it).position(|row| is_headings(&row))?, it)));
             found.min_by_key(|&(title_rows, _)| title_rows)
         };
-        let Some((title_rows, separator)) =
-            [is_headings, is_own_headings, is_further_headings].into_iter().find_map(find)
-        else {
+        let Some((title_rows, separator)) = tests.iter().copied().find_map(find) else {
             let widest = separators()
                 .flat_map(rows)
                 .reduce(|best, row| if row.len() > best.len() { row } else { best });
             return Err(FormatError::new(format!(
-                "a part list needs a row of headings with `id` and an attribute, such as `part` or `material`; the \
-                 likeliest row here is: {}",
+                "{wanted}; the likeliest row here is: {}",
                 shown(&widest.unwrap_or_default().iter().take(20).collect::<Vec<_>>().join(" | "))
             )));
         };
@@ -197,6 +198,16 @@ impl<'a> Table<'a> {
         for _ in 0..=title_rows {
             line = table.next_row(&mut headings)?;
         }
+        Ok((Table { headings, ..table }, line))
+    }
+
+    /// Reads a part list up to its headings.
+    pub fn open(text: &'a str) -> Result<Self, FormatError> {
+        let wanted =
+            "a part list needs a row of headings with `id` and an attribute, such as `part` or `material`";
+        let (mut table, line) =
+            Self::at_headings(text, &[is_headings, is_own_headings, is_further_headings], wanted)?;
+        let headings = std::mem::take(&mut table.headings);
         let only = |names: &[&str]| match columns(&headings, names)[..] {
             [_, second, ..] => Err(FormatError {
                 line,

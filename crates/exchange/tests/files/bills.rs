@@ -37,26 +37,26 @@ fn totals_and_pieces_are_as_worked_out_by_hand() {
     assert_eq!(
         rows(&live(&layout), None, None, "", Listing::Totals),
         [
-            "kind,part,bore,quantity,length_mm",
-            "flange,FL,,2,",
-            "pipe,ST-25,25,2,1735",
-            "pipe,ST-50,50,3,3515",
-            "pump,PU,,1,",
-            "tee,TE,,1,",
-            "valve,'=V,,1,"
+            "kind,part,bore,quantity,length_mm,allowances",
+            "flange,FL,,2,,",
+            "pipe,ST-25,25,2,1735,none: no specification",
+            "pipe,ST-50,50,3,3515,none: no specification",
+            "pump,PU,,1,,",
+            "tee,TE,,1,,",
+            "valve,'=V,,1,,"
         ]
     );
     assert_eq!(
         rows(&live(&layout), None, None, "system", Listing::Cuts),
         [
-            "system,part,bore,id,piece,length_mm,from_fitting,to_fitting",
-            "ballast,ST-50,50,P1,1,265,,V1",
-            "ballast,ST-50,50,P1,2,215,F1,",
-            "ballast,ST-50,50,P2,1,1135,,T1",
-            "ballast,ST-50,50,P2,2,900,F2,",
-            "bilge,ST-25,25,P3,1,935,T1,",
-            "bilge,ST-25,25,P4,1,800,,PU",
-            "fuel,ST-50,50,X,1,1000,,"
+            "system,part,bore,id,piece,length_mm,from_fitting,to_fitting,allowances",
+            "ballast,ST-50,50,P1,1,265,,V1,none: no specification",
+            "ballast,ST-50,50,P1,2,215,F1,,none: no specification",
+            "ballast,ST-50,50,P2,1,1135,,T1,none: no specification",
+            "ballast,ST-50,50,P2,2,900,F2,,none: no specification",
+            "bilge,ST-25,25,P3,1,935,T1,,none: no specification",
+            "bilge,ST-25,25,P4,1,800,,PU,none: no specification",
+            "fuel,ST-50,50,X,1,1000,,,none: no specification"
         ]
     );
 }
@@ -97,9 +97,9 @@ fn a_difference_has_only_what_changed_and_names_both_releases() {
     assert_eq!(
         rows(&named(&new, "b"), Some(&named(&old, "a")), None, "", Listing::Totals)[1..],
         [
-            "pipe,ST-50,50,0,-100,3,3515,3,3415,b,bb,a,aa",
-            "tee,TE,,-1,,1,,0,,b,bb,a,aa",
-            "tee,TF,,1,,0,,1,,b,bb,a,aa"
+            "pipe,ST-50,50,0,-100,3,3515,3,3415,none: no specification,b,bb,a,aa",
+            "tee,TE,,-1,,1,,0,,,b,bb,a,aa",
+            "tee,TF,,1,,0,,1,,,b,bb,a,aa"
         ]
     );
 }
@@ -144,9 +144,9 @@ fn names_and_codes_that_look_alike_share_a_column_and_a_row() {
         assert_eq!(
             rows(&live(&layout), None, None, &format!("{by},Part"), Listing::Totals),
             [
-                &format!("\u{feff}{by},part,kind,bore,quantity,length_mm"),
-                "CuNi,Kü 1,valve,,3,",
-                "steel,kü 1,valve,,1,"
+                &format!("\u{feff}{by},part,kind,bore,quantity,length_mm,allowances"),
+                "CuNi,Kü 1,valve,,3,,",
+                "steel,kü 1,valve,,1,,"
             ]
         );
     }
@@ -162,7 +162,7 @@ fn a_length_that_cannot_be_known_is_no_number() {
     );
     assert_eq!(
         serde_json::from_slice::<serde_json::Value>(&file).unwrap()["rows"][2],
-        serde_json::json!({"kind": "pipe", "part": "ST-50", "bore": 50, "quantity": 3, "length_mm": "#error"})
+        serde_json::json!({"kind": "pipe", "part": "ST-50", "bore": 50, "quantity": 3, "length_mm": "#error", "allowances": "none: no specification"})
     );
 }
 
@@ -185,7 +185,7 @@ fn a_text_and_a_number_that_read_the_same_share_a_row_and_a_misspelt_name_is_not
     let (layout, _) = open("valves.jsonl", valves);
     assert_eq!(
         rows(&live(&layout), None, None, "deck", Listing::Totals)[1..],
-        ["3,valve,,,2,", "03,valve,,,1,"]
+        ["3,valve,,,2,,", "03,valve,,,1,,"]
     );
     let bill = Bill::new("Deck != 3".parse().ok(), "", Listing::Totals, false).unwrap();
     assert!(bill.write(&live(&layout), None, Vec::new()).unwrap().note.unwrap().contains("Deck"));

@@ -7,6 +7,7 @@ mod damage;
 mod drawings;
 mod dxf;
 mod exports;
+mod fabrication;
 mod lists;
 mod revisions;
 mod round_trips;

@@ -27,6 +27,7 @@ fn parts() -> Input {
         sites: vec!["a".into()],
         part: None,
         is_exact: false,
+        states_allowances: false,
         doubt: None,
         contents,
         accepted: Vec::new(),

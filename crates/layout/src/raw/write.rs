@@ -62,6 +62,11 @@ impl RawMut<'_> {
         self.0.one_value_us = None;
     }
 
+    /// Takes back the first [`Op::TurnOn`] of a reading, or does what one would that was in the latest edit.
+    pub fn set_reading(self, reading: crate::Reading, is_on: bool) {
+        self.0.readings_us[reading as usize] = is_on.then_some(self.0.latest_time);
+    }
+
     /// Puts the latest time back to what it was before some records were merged.
     pub fn restore_latest_time(self, time_us: u64) {
         self.0.latest_time = time_us;

@@ -23,7 +23,7 @@ impl Layout {
 
     /// Whether anything is stored after the posts.
     pub(crate) fn has_sequel_to_posts(&self) -> bool {
-        self.has_reserve() || self.one_value_us.is_some()
+        self.has_reserve() || self.one_value_us.is_some() || self.readings_us != [None; 2]
     }
 
     pub(crate) fn put_reserve(&self, column: &mut Column) {

@@ -1,7 +1,7 @@
 //! A pipe's length. It is no attribute: an author spells `P.length` out, so every copy sees an ordinary formula.
 
 use crate::raw::Statement;
-use crate::{Layout, ShapeView, attribute_name};
+use crate::{Layout, Reading, ShapeView, attribute_name};
 
 /// The name by which formulas and the inspector know a pipe's length.
 pub const LENGTH: &str = "length";
@@ -10,7 +10,12 @@ impl ShapeView<'_> {
     /// The attributes of a pipe's start and end along each axis that its length is measured in. `None` for another shape,
     /// and for a pipe that has an attribute called `length`.
     pub fn measured_between(&self) -> Option<Vec<[&'static str; 2]>> {
-        (self.kind() == "pipe" && self.attribute(LENGTH).is_none()).then(|| vec![["x1", "x2"], ["y1", "y2"]])
+        (self.kind() == "pipe" && self.attribute(LENGTH).is_none()).then_some(())?;
+        let mut axes = vec![["x1", "x2"], ["y1", "y2"]];
+        // A frozen pipe can be given no attribute, and so keeps to the height 0.
+        let is_flat = self.is_frozen() && ["z1", "z2"].iter().all(|it| self.attribute(it).is_none());
+        axes.extend((self.layout().would_read(Reading::Heights) && !is_flat).then_some(["z1", "z2"]));
+        Some(axes)
     }
 
     /// The formula that its `length` stands for.

@@ -106,6 +106,7 @@ impl Layout {
                 | crate::note_op!()
                 | Op::Incidental
                 | Op::OneValue
+                | Op::TurnOn(_)
                 | Op::Given { .. } => None,
             });
             if let Op::Create { name, .. } | Op::Define { name, .. } | Op::Check { name, .. } = op {

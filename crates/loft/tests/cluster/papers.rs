@@ -5,6 +5,8 @@ use serde_json::{Value, json};
 use crate::harness::{Api, Cluster, loft};
 
 const SPOOL: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../exchange/tests/files/spool.jsonl");
+const EXAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples");
+const NONE: &str = "none: no specification";
 
 #[test]
 fn the_command_and_the_api_give_the_same_papers_and_each_names_its_release() {
@@ -25,7 +27,7 @@ fn the_command_and_the_api_give_the_same_papers_and_each_names_its_release() {
     };
     bytes(&["import", SPOOL]);
     let (api, bill) = (Api::at(&cluster, "a-1"), run("bom"));
-    assert!(bill.contains("\r\npipe,ST-50,50,3,3515\r\n"), "{bill}");
+    assert!(bill.contains(&format!("\r\npipe,ST-50,50,3,3515,{NONE}\r\n")), "{bill}");
     assert_eq!(loft().args(["bom", "--from", SPOOL]).output().unwrap().stdout, bill.as_bytes());
     assert_eq!(api.text("bom?cuts=true&by=system", None), (200, run("bom --cuts --by system")));
 
@@ -34,9 +36,10 @@ fn the_command_and_the_api_give_the_same_papers_and_each_names_its_release() {
     let second = release("r2");
     assert!(
         run("bom --release r1 --where id=X")
-            .ends_with(&format!("\r\npipe,ST-50,50,1,1000,r1,{first},id=X\r\n"))
+            .ends_with(&format!("\r\npipe,ST-50,50,1,1000,{NONE},r1,{first},id=X\r\n"))
     );
-    let change = format!("since_digest\r\npipe,ST-50,50,0,100,3,3515,3,3615,r2,{second},r1,{first}\r\n");
+    let change =
+        format!("since_digest\r\npipe,ST-50,50,0,100,3,3515,3,3615,{NONE},r2,{second},r1,{first}\r\n");
     assert!(run("bom --release r2 --since r1").ends_with(&change));
     assert_eq!(api.get("bom?since=r1&json=true")["rows"][0]["length_mm"], 100);
     for format in ["svg", "dxf", "drawio", "csv", "pdf"] {
@@ -56,4 +59,41 @@ fn the_command_and_the_api_give_the_same_papers_and_each_names_its_release() {
         api.expect(400, wrong, None);
     }
     api.expect(404, "bom?release=r3", None);
+}
+
+#[test]
+fn a_specification_is_imported_released_and_frozen_with_the_pipes_that_it_cuts() {
+    let cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    let [skid, list] = ["skid.jsonl", "specification.csv"].map(|it| format!("{EXAMPLES}/{it}"));
+    let outcome = |args: &[&str]| loft().args(args).arg("--cluster").arg(cluster.path()).output().unwrap();
+    let run = |args: &[&str]| {
+        let output = outcome(args);
+        assert!(output.status.success(), "{args:?}: {}", String::from_utf8_lossy(&output.stderr));
+        String::from_utf8(output.stdout).unwrap()
+    };
+    let api = Api::at(&cluster, "a-1");
+    run(&["import", &skid]);
+    assert!(run(&["spec", "list"]).contains("none: import it"));
+    assert_eq!(outcome(&["bom", "--cuts"]).status.code(), Some(3));
+    assert_eq!(api.get("problems")["problems"][0]["kind"], "spec");
+
+    run(&["spec", "import", "CS150", &list]);
+    let listed = api.get("specs");
+    assert_eq!([&listed["specs"][0]["pipes"], &listed["specs"][0]["rows"][3]["elbow90"]], [6, 76]);
+    let exported = run(&["spec", "export", "CS150"]);
+    assert_eq!(api.text("specs/CS150", None), (200, exported.clone()));
+    api.expect(404, "specs/other", None);
+    run(&["release", "create", "r1"]);
+
+    let revised = exported.replace("50,60.3,76,", "50,60.3,51,");
+    assert_eq!(api.text("import?spec=CS150", Some(revised)).0, 200);
+    assert!(run(&["bom", "--cuts"]).contains(",R1,1,2894,elbow,elbow,"));
+    assert!(run(&["bom", "--cuts", "--release", "r1"]).contains(",R1,1,2844,elbow,elbow,"));
+    assert!(run(&["release", "compare", "r1"]).contains("spec/CS150/50"));
+
+    run(&["freeze", "skid", "--where", "id = R1"]);
+    run(&["problems"]);
+    let refused = outcome(&["spec", "import", "CS150", &list]);
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("thaw that"), "{refused:?}");
+    assert!(run(&["turn-on", "heights"]).starts_with("heights count"));
 }

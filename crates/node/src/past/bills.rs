@@ -49,7 +49,7 @@ async fn bom(mut call: Call, State(node): State<Arc<Node>>) -> Result<Response, 
     let (listing, stem) =
         if call.take_flag("cuts")? { (Listing::Cuts, "cuts") } else { (Listing::Totals, "bom") };
     let by = call.take_text("by")?.unwrap_or_default();
-    let bill =
+    let mut bill =
         Bill::new(call.take_part()?, &by, listing, call.take_flag("json")?).map_err(Problem::malformed)?;
     let (source, turn) = match &release {
         Some(name) => {
@@ -69,6 +69,8 @@ async fn bom(mut call: Call, State(node): State<Arc<Node>>) -> Result<Response, 
     let written = aside::light(move || {
         let _turn = turn;
         let (now, since) = (source.load()?, since.map(Source::load).transpose()?);
+        let is_old = |it: &(Layout, Option<Release>)| it.1.as_ref().is_some_and(|it| !it.states_allowances);
+        bill.is_of_old_releases = is_old(&now) && since.as_ref().is_none_or(is_old);
         Download::of_bill(&bill, &stock(&now), since.as_ref().map(stock).as_ref())
     });
     Ok(written.await?.send(stem))

@@ -96,6 +96,7 @@ pub(super) async fn make(
             sites,
             part: part.clone(),
             is_exact: part.is_some(),
+            states_allowances: true,
             doubt,
             contents,
             accepted,

@@ -17,6 +17,8 @@ export type Report = {
   free: number;
   free_ends: string[];
   updated: number | null;
+  /** How many rows a specification has, and how many have changed. */
+  rows?: [number, number];
   changes: Change[];
   clashed: number;
   clashes: Change[];

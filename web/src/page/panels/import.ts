@@ -42,6 +42,11 @@ const ENCODINGS = {
   "utf-16le": "UTF-16 with no byte order mark",
 };
 
+export function encodingChoice(): HTMLSelectElement {
+  const option = ([value, label]: [string, string]) => h("option", { value }, label);
+  return h("select", { testid: "import-encoding" }, ...Object.entries(ENCODINGS).map(option));
+}
+
 function withMargin([left, top]: Point, [right, bottom]: Point): Rect {
   const [across, down] = [(right - left) / 20 + LEAST_MARGIN_MM, (bottom - top) / 8 + LEAST_MARGIN_MM];
   return { min: [left - across, top - down], max: [right + across, bottom + down] };
@@ -55,7 +60,7 @@ function asRepeat(error: unknown): Answer {
   return { report: NOTHING, rejected: body.rejected ?? [] };
 }
 
-async function importFile(file: File, options: Record<string, string>): Promise<Answer> {
+export async function importFile(file: File, options: Record<string, string>): Promise<Answer> {
   const make = begunHere((text: string) => call("import", { text }));
   await file
     .slice(0, 1)
@@ -96,8 +101,7 @@ export function showImport(dropped?: FileList): void {
     h("label", {}, "Millimetres to one pixel of the drawing", scale),
     h("label", {}, again, "Add another copy of pages that are here already"),
   );
-  const option = ([value, label]: [string, string]) => h("option", { value }, label);
-  const encoding = h("select", { testid: "import-encoding" }, ...Object.entries(ENCODINGS).map(option));
+  const encoding = encodingChoice();
   const encodingField = h("label", { hidden: true }, "The file’s encoding", encoding);
   const chosen = () => {
     const { name = "", size = 0 } = chooser.files?.[0] ?? {};

@@ -17,6 +17,7 @@ import { constraintsSection } from "./constraints";
 import { equationBox } from "./equation";
 import { freezeSection, showFreezes } from "./freezes";
 import { historySection } from "./history";
+import { pipingSection } from "./piping";
 import { reachSection } from "./reach";
 import { recipesSection } from "./recipes";
 import { repeatSection } from "./repeat";
@@ -63,6 +64,7 @@ export function inspector(): HTMLElement {
     freezeSection(),
     attributesSection(),
     canEdit() && setAllSection(),
+    pipingSection(),
     wrongsSection(),
     system,
     reachSection(),

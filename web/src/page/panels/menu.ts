@@ -13,6 +13,7 @@ import { showHelp } from "./help";
 import { showImport } from "./import";
 import { showLayouts } from "./layouts";
 import { exportRelease, showReleases } from "./releases";
+import { showSpecs } from "./specs";
 
 export type MenuItem = { label: string; icon: Icon; testid: string; run: () => unknown; keys?: string };
 
@@ -22,6 +23,7 @@ function groups(): (MenuItem | false)[][] {
     // Files
     [
       { label: "Layouts…", icon: "duplicate", testid: "menu-layouts", run: showLayouts },
+      { label: "Specifications…", icon: "flange", testid: "menu-specs", run: showSpecs },
       canEdit() && { label: "Import…", icon: "import", testid: "menu-import", run: () => showImport() },
       {
         label: "Export…",

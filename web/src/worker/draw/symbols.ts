@@ -112,8 +112,9 @@ export function prepare(
   return { ink, tint: tint(ink, theme.paper), paper: theme.paper, weight, hull: colour === HULL };
 }
 
+/** A riser's bore is negative. */
 export function pipeWidth(bore: number): number {
-  return Math.max(bore * 0.6, 1.25);
+  return bore < 0 ? Math.max(bore * -2, 7) : Math.max(bore * 0.6, 1.25);
 }
 
 function waves(context: Context, { round }: WholePart, { x1, y1, x2, y2 }: Span): void {
@@ -199,9 +200,21 @@ const DRAW: Partial<Record<Kind, Draw>> = {
     context.stroke();
   },
 
-  pipe(context, _look, { x1, y1, x2, y2, detail }) {
+  pipe(context, look, { x1, y1, x2, y2, detail }) {
     const width = pipeWidth(detail);
-    if (x1 === x2 || y1 === y2) {
+    if (detail < 0) {
+      // A riser is a ring round a dot.
+      for (const [share, fill] of [
+        [1, look.ink],
+        [0.8, look.paper],
+        [0.4, look.ink],
+      ] as const) {
+        context.fillStyle = fill;
+        context.beginPath();
+        context.arc(x1, y1, (width / 2) * share, 0, TURN);
+        context.fill();
+      }
+    } else if (x1 === x2 || y1 === y2) {
       const x = Math.min(x1, x2) - width / 2;
       const y = Math.min(y1, y2) - width / 2;
       context.fillRect(x, y, Math.abs(x2 - x1) + width, Math.abs(y2 - y1) + width);

@@ -61,7 +61,7 @@ pub fn neighbours(pen: &mut Pen, paper: Paper, tiles: &Tiles, [row, column]: Til
     }
 }
 
-pub fn title_block(pen: &mut Pen, sheet: &Sheet, view: View, heading: &str) {
+pub fn title_block(pen: &mut Pen, sheet: &Sheet, view: View, heading: &str, remark: &str) {
     let options = sheet.options;
     let [[left, _], [right, bottom]] = frame(options.paper);
     let (top, key) = (bottom + TITLE_GAP, right - KEY_WIDTH);
@@ -77,9 +77,13 @@ pub fn title_block(pen: &mut Pen, sheet: &Sheet, view: View, heading: &str) {
     if let Some((end, _)) = part.char_indices().nth(MOST_TITLE_CHARS) {
         part.replace_range(end.., "…");
     }
-    for (text, down, font) in
-        [(&options.title, 5.0, 5.0), (&state, 11.5, 3.5), (&digest, 16.5, FONT), (&part, 20.5, FONT)]
-    {
+    for (text, down, font) in [
+        (&*options.title, 4.5, 5.0),
+        (&state, 10.0, 3.5),
+        (&digest, 14.3, FONT),
+        (&part, 17.7, FONT),
+        (remark, 21.1, FONT),
+    ] {
         pen.write_in(text, [left + PADDING, top + down], font, scale - left - 2.0 * PADDING);
     }
     let (start, length) = (scale + PADDING, round_length(view));

@@ -2,14 +2,16 @@
 
 use krilla::paint::{LineCap, Stroke, StrokeDash};
 use loft_editor::print::Print;
-use loft_layout::format_mm;
+use loft_layout::{ShapeView, format_mm};
+use loft_piping::ShapePiping;
+use loft_piping::spec::spec_of;
 use rstar::primitives::Rectangle;
 use rstar::{AABB, RTree};
 
 use super::pen::{Pen, curve, fill, line, polygon, rectangle, rounded, share, stroke};
 use super::tiles::View;
 use crate::Area;
-use crate::export::parts::length;
+use crate::export::parts::ERROR;
 use crate::export::sheet::{CHAIN, CHAIN_OPACITY, Colour, PIPE_WIDTH, mm, reach};
 use crate::export::symbols::{Form, Point, strokes};
 
@@ -21,6 +23,8 @@ const DIMENSION_GAP: f64 = 2.4;
 /// How many distances are tried, a millimetre apart.
 const DIMENSION_STEPS: u8 = 4;
 const MOST_COVERED: usize = 8;
+/// The radius of the smallest riser that shows.
+const LEAST_RING: f64 = 0.8;
 
 /// A shape, and its system's colour.
 pub struct Figure<'a> {
@@ -28,7 +32,41 @@ pub struct Figure<'a> {
     pub ink: Colour,
 }
 
-impl Figure<'_> {
+impl<'a> Figure<'a> {
+    pub fn pipe(&self) -> Option<ShapeView<'a>> {
+        (self.print.symbol() == "pipe").then_some(self.print.shape)
+    }
+
+    /// What can be said of a pipe, the fullest first. Among pipes that have specifications, a star marks one that has none.
+    fn captions(&self, has_specs: bool) -> impl Iterator<Item = String> {
+        let shape = self.print.shape;
+        let star = if has_specs && spec_of(shape).is_none() { "*" } else { "" };
+        let length = shape.run().map_or(ERROR.into(), |run| format_mm(run.length())) + star;
+        let named = format!("{}: {length}", shape.name());
+        let with_bore = (self.print.bore() > 0).then(|| format!("{named} Ø{}", format_mm(self.print.bore())));
+        let heights = shape.run().map(|run| run.0.map(|end| format_mm(end[2])));
+        let with_heights = heights.filter(|it| *it != ["0"; 2]).map(|[start, end]| {
+            let heights = if start == end { start } else { format!("{start} to {end}") };
+            format!("{} z {heights}", with_bore.as_ref().unwrap_or(&named))
+        });
+        with_heights.into_iter().chain(with_bore).chain([named, length])
+    }
+
+    /// Draws a riser as a ring round its place, with its caption below and to the right.
+    pub fn riser(&self, pen: &mut Pen, view: View, has_specs: bool) {
+        if self.print.is_riser() {
+            let ([x, y], radius) = (self.ends(view)[0], (mm(self.print.bore()) / view.times).max(LEAST_RING));
+            let ring =
+                |radius: f64| rounded([[x - radius, y - radius], [x + radius, y + radius]], [radius; 2]);
+            pen.draw(ring(radius), Some(fill(Colour::WHITE, 1.0)), Some(stroke(self.ink, radius / 5.0)));
+            pen.draw(ring(radius / 2.5), Some(fill(self.ink, 1.0)), None);
+            let text = self.captions(has_specs).next().unwrap_or_default();
+            let centre =
+                [x + radius + pen.width(&text, DIMENSION_FONT) / 2.0, y + radius + DIMENSION_FONT / 2.0];
+            pen.write(&text, centre, DIMENSION_FONT, DIMENSION_INK);
+        }
+    }
+
     fn ends(&self, view: View) -> [Point; 2] {
         self.print.ends().map(|end| view.at(end.map(mm)))
     }
@@ -107,8 +145,12 @@ impl Figure<'_> {
         view: View,
         [low, high]: [Point; 2],
         taken: &RTree<Rectangle<Point>>,
+        has_specs: bool,
     ) {
-        if self.print.symbol() != "pipe" || length(self.print) == 0 {
+        if self.print.symbol() != "pipe"
+            || self.print.is_riser()
+            || self.print.ends()[0] == self.print.ends()[1]
+        {
             return;
         }
         // It is read from below or from the right.
@@ -123,11 +165,8 @@ impl Figure<'_> {
             let [one, other] = [low, high].map(|side| (side[axis] - ends[0][axis]) / way[axis]);
             (one.min(other).max(from), one.max(other).min(to))
         });
-        let length = format_mm(length(self.print));
-        let named = format!("{}: {length}", self.print.shape.name());
-        let with_bore = (self.print.bore() > 0).then(|| format!("{named} Ø{}", format_mm(self.print.bore())));
         let fits = |text: &String| pen.width(text, DIMENSION_FONT) + 1.0 < to - from;
-        let Some(text) = with_bore.into_iter().chain([named, length]).find(fits) else { return };
+        let Some(text) = self.captions(has_specs).find(fits) else { return };
         let (middle, half) = (from.midpoint(to), pen.width(&text, DIMENSION_FONT) / 2.0 + 0.4);
         let covered = |&gap: &f64| {
             let corners = [-half, half]

@@ -14,6 +14,7 @@ use krilla::graphic::Graphic;
 use krilla::metadata::Metadata;
 use krilla::page::PageSettings;
 use loft_editor::print::Print;
+use loft_piping::spec::spec_of;
 use loft_query::Query;
 use rstar::RTree;
 
@@ -24,6 +25,7 @@ use self::pen::{Pen, fill, rectangle};
 use self::tiles::{Extent, Reduction, Tile, Tiles, View};
 use super::sheet::{Colour, Sheet, mm, reach};
 use super::symbols::Point;
+use crate::allowances::remark_on;
 use crate::{Area, Shortfall};
 
 const POINTS_PER_MM: f64 = 72.0 / 25.4;
@@ -125,7 +127,13 @@ impl Set<'_> {
             pen.write(&format!("{number}"), centre, font, KEY_INK);
         }
         border::coordinates(pen, paper, view);
-        border::title_block(pen, self.sheet, view, "Key plan");
+        border::title_block(
+            pen,
+            self.sheet,
+            view,
+            "Key plan",
+            &remark_on(self.figures.iter().filter_map(Figure::pipe)),
+        );
     }
 
     /// The outlines of all the tiles, which every title block shares.
@@ -145,10 +153,12 @@ impl Set<'_> {
         let figures = || shapes.iter().map(|&it| &self.figures[it]);
         let taken = RTree::bulk_load(figures().filter_map(|figure| figure.footprint(view)).collect());
         let weight = (self.weight_mm / view.times).clamp(THINNEST, THICKEST);
-        let window = self.window(pen, view, frame);
+        let (window, pipes) = (self.window(pen, view, frame), figures().filter_map(Figure::pipe));
+        let has_specs = pipes.clone().any(|pipe| spec_of(pipe).is_some());
         pen.within(window, |pen| {
             figures().for_each(|figure| figure.draw(pen, view, weight));
-            figures().for_each(|figure| figure.dimension(pen, view, window, &taken));
+            figures().for_each(|figure| figure.riser(pen, view, has_specs));
+            figures().for_each(|figure| figure.dimension(pen, view, window, &taken, has_specs));
             figures().for_each(|figure| figure.tag(pen, view));
             figures().for_each(|figure| figure.label(pen, view, 0.0));
         });
@@ -159,6 +169,7 @@ impl Set<'_> {
             self.sheet,
             view,
             &format!("Sheet {} of {}", index + 1, self.tiles.filled.len()),
+            &remark_on(pipes),
         );
         if self.tiles.filled.len() > 1 {
             pen.draw(

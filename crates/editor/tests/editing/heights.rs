@@ -1,0 +1,157 @@
+//! Heights, risers and specifications, as gestures give them.
+
+use loft_layout::Request;
+use loft_piping::{Fittings, LayoutPiping};
+use serde_json::json;
+
+use crate::desk::Desk;
+
+/// For each bore: its elbows of 90 and 45 degrees, tee, reducer, flange, bend radius and gap.
+pub const ROWS: [(i64, [f64; 7]); 3] = [
+    (25, [38.0, 22.0, 38.0, 51.0, 55.6, 50.0, 1.6]),
+    (50, [76.0, 35.0, 64.0, 76.0, 63.5, 100.0, 2.0]),
+    (80, [114.0, 51.0, 86.0, 89.0, 69.9, 160.0, 3.2]),
+];
+pub const STOCK: f64 = 2500.0;
+
+impl Desk {
+    /// The specification S, and a pipe of it from the origin, which is selected.
+    pub fn with_specified_pipe() -> Self {
+        let mut desk = Self::new(&[]);
+        for (bore, [elbow90, elbow45, tee, reducer, flange, radius, gap]) in ROWS {
+            desk.edit(json!({"op": "create", "shape": format!("spec/S/{bore}"), "kind": "spec_row", "spec_elbow90": elbow90,
+                "spec_elbow45": elbow45, "spec_tee": tee, "spec_reducer": reducer, "spec_flange": flange,
+                "spec_bend_radius": radius, "spec_gap": gap, "spec_stock": STOCK, "spec_spool": 4000}));
+        }
+        desk.draw(&[[0, 0], [2000, 0]]);
+        assert_eq!(desk.call("setSpec", json!({"typed": "S"})), true);
+        desk
+    }
+
+    fn draw(&mut self, points: &[[i64; 2]]) -> Vec<String> {
+        assert_eq!(self.call("drawPipe", json!({"points": points})), true);
+        self.selected()
+    }
+
+    fn lift(&mut self, pipe: &str, last: Option<bool>, height: &str) {
+        self.select(&[pipe]);
+        assert_eq!(self.call("setHeight", json!({"last": last, "typed": height})), true);
+    }
+
+    /// Each pipe's two heights, oldest first.
+    fn heights(&self) -> Vec<[i64; 2]> {
+        let height = |pipe: &str, field| match self.host.layout.shape(pipe).unwrap().value(field) {
+            Some(loft_layout::Value::Number(height)) => height / 1000,
+            _ => 0,
+        };
+        self.all(&["pipe"]).iter().map(|pipe| ["z1", "z2"].map(|field| height(pipe, field))).collect()
+    }
+
+    /// All but its free ends.
+    fn troubles(&self) -> Vec<String> {
+        let problems = self.host.layout.problems().into_iter().map(|it| it.message);
+        problems.filter(|it| !it.contains("has an open end")).collect()
+    }
+}
+
+const NOTHING: [&str; 0] = [];
+
+#[test]
+fn a_run_goes_on_from_the_top_of_a_riser_and_may_turn_back_over_itself() {
+    let mut desk = Desk::with_specified_pipe();
+    assert_eq!(desk.call("addRiser", json!({"typed": "1500"})), true);
+    let riser = desk.selected().remove(0);
+    assert_eq!(desk.run("panel")["piping"]["heights"], json!(["0", "1500"]));
+    desk.draw(&[[2000, 0], [-500, 0]]);
+    assert_eq!((desk.heights(), desk.troubles()), (vec![[0, 0], [0, 1500], [1500, 1500]], vec![]));
+    desk.select(&[&riser]);
+    let parts = json!([["90° elbow", "76"], ["pipe", "1344"], ["90° elbow", "76"]]);
+    assert_eq!(desk.run("panel")["piping"]["parts"], parts);
+    assert_eq!(desk.call("addRiser", json!({"typed": "9"})), false, "both ends are joined");
+
+    desk.drag(&[&riser], [-1700.0, 200.0]);
+    assert_eq!(desk.troubles(), NOTHING);
+    assert_eq!(desk.of(&riser, ["x1", "y1", "x2", "y2"]), [300.0, 200.0, 300.0, 200.0]);
+    let (layout, picture) = (desk.host.layout.clone(), desk.editor.picture(&desk.host.layout));
+    assert_eq!(picture.shapes.chunks(8).map(|it| it[7] < 0.0).collect::<Vec<_>>(), [false, false, true]);
+    assert_eq!(Fittings::of(&layout).pieces(layout.shape(&riser).unwrap()).unwrap()[0].length, 1_344_000);
+}
+
+#[test]
+fn a_height_takes_along_what_is_joined_as_far_as_a_riser() {
+    let mut desk = Desk::with_specified_pipe();
+    let main = desk.selected().remove(0);
+    desk.call("addRiser", json!({"typed": "1500"}));
+    desk.draw(&[[2000, 0], [2000, 900]]);
+    desk.call("place", json!({"kind": "tee", "from": [500, 0], "to": [500, 0]}));
+    desk.draw(&[[500, 0], [500, 800]]);
+    desk.draw(&[[1200, 0], [1200, 800], [1700, 800]]);
+    desk.lift(&main, None, "400");
+    let level = [400, 400];
+    assert_eq!(desk.heights(), [level, [400, 1500], [1500, 1500], level, level, level]);
+    assert_eq!(desk.troubles(), NOTHING);
+    assert!(desk.set(&main, "z2", "380"));
+    assert_eq!(desk.heights(), [[400, 380], [380, 1500], [1500, 1500], [395; 2], [388; 2], [388; 2]]);
+    assert_eq!(desk.troubles(), NOTHING);
+    desk.run("undo");
+    assert_eq!(desk.heights()[..2], [level, [400, 1500]]);
+}
+
+#[test]
+fn a_run_to_another_height_ends_in_a_riser_and_one_that_crosses_touches_nothing() {
+    let mut desk = Desk::with_specified_pipe();
+    desk.call("place", json!({"kind": "valve", "from": [500, 0], "to": [500, 0]}));
+    let upper = desk.draw(&[[0, 900], [2000, 900]]).remove(0);
+    desk.call("setSpec", json!({"typed": "S"}));
+    desk.lift(&upper, None, "700");
+    desk.draw(&[[1200, 900], [1200, 0]]);
+    assert_eq!((desk.heights(), desk.troubles()), (vec![[0, 0], [700, 700], [700, 700], [700, 0]], vec![]));
+    desk.run("undo");
+    assert_eq!(desk.heights().len(), 2);
+    desk.drag(&[&upper], [0.0, -900.0]);
+    assert_eq!((desk.troubles(), desk.cuts(&upper)), (vec![], vec![2000.0]));
+}
+
+#[test]
+fn two_heights_at_once_part_a_joint_and_a_riser_mends_that() {
+    let mut ana = Desk::with_specified_pipe();
+    let first = ana.selected().remove(0);
+    ana.judge();
+    ana.host.edits.clear();
+    let mut ben = ana.colleague();
+    ana.lift(&first, None, "500");
+    let second = ben.draw(&[[2000, 0], [2000, 900]]).remove(0);
+    ana.exchange(&mut ben);
+    assert!(
+        ben.troubles()[0].starts_with(&format!("{first} ends 500 mm above {second}")),
+        "{:?}",
+        ben.troubles()
+    );
+    assert_eq!(ben.call("addRiser", json!({"typed": ""})), true);
+    assert_eq!((ben.heights(), ben.troubles()), (vec![[500, 500], [0, 0], [0, 500]], vec![]));
+}
+
+#[test]
+fn a_length_is_in_space_even_if_its_formula_is_older_than_the_heights() {
+    let mut desk = Desk::new(&[
+        r#"{"shape":"P","kind":"pipe","x2":400,"start_open":"a","end_open":"b"}"#,
+        r#"{"shape":"A","kind":"box","h":9}"#,
+    ]);
+    assert!(desk.define("A.w := P.length"));
+    assert_eq!(desk.troubles(), NOTHING);
+    desk.lift("P", Some(true), "300");
+    assert_eq!(desk.mm(["A.w"]), [500.0]);
+
+    let mut stored = Desk::new(&[r#"{"shape":"A","kind":"box"}"#]);
+    let create =
+        loft_formats::parse_edit(r#"{"op":"create","shape":"P","kind":"pipe","x2":400,"z2":300}"#).unwrap();
+    let old = |layout: &mut loft_layout::Layout, request: &Request| {
+        loft_authoring::Authoring::author(layout, loft_layout::Writer::from_random(9), 0, request).unwrap()
+    };
+    stored.host.layout.authoring_at_level_7(true, |layout| old(layout, &create));
+    stored.editor.layout_reloaded(&stored.host.layout);
+    assert!(stored.define("A.w := P.length"));
+    stored.select(&["P"]);
+    assert_eq!(stored.call("setHeight", json!({"last": null, "typed": "5"})), false);
+    assert_eq!(stored.mm(["A.w", "P.z2"]), [400.0, 300.0]);
+}

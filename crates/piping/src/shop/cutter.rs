@@ -1,0 +1,259 @@
+//! Lays out the fittings along a pipe that has a specification, and fills what is between them with pieces and welds.
+
+use loft_layout::{Field, format_mm};
+use loft_solver::in_range;
+
+use super::{Cutting, Derived, Form, Item, SHORTEST_PIECE, Stretch};
+use crate::geometry::ROUNDING;
+use crate::nearby::Nearby;
+use crate::seats::{Seat, centred};
+use crate::space::Run;
+use crate::spec::{Row, Size, spec_of};
+use crate::{Plant, Problem, ProblemKind};
+
+/// Two faces that are no further apart are bolted together.
+pub(super) const WIDEST_GASKET: i64 = 5000;
+/// The most pieces between two fittings.
+const MOST_PIECES: i64 = 2000;
+
+/// Why a pipe cannot be cut. It has no problem if another shape's says so.
+pub(crate) type Fault = Option<Box<Problem>>;
+
+/// How something meets what is next to it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Side {
+    /// By a weld.
+    Welded,
+    /// A flange or a valve: by a weld, or by bolts if that is another face or nothing.
+    Faced,
+    /// A pipe's free end or a pump, which need no weld.
+    Plain,
+    /// It is a weld itself, and needs pipe on both sides.
+    Seam,
+}
+
+/// Things that have no pipe between them.
+pub(super) struct Block<'a> {
+    /// From the pipe's start on.
+    pub stretches: Vec<Stretch<'a>>,
+    pub span: [i64; 2],
+    /// The place that blocks are in the order of.
+    pub middle: i64,
+    pub side: Side,
+}
+
+impl<'a> Block<'a> {
+    pub fn of(item: Item<'a>, middle: i64, span: [i64; 2], side: Side) -> Self {
+        Self { stretches: vec![Stretch { span, item }], span, middle, side }
+    }
+
+    /// Adds something so long to its first or its last side.
+    fn grow(&mut self, side: usize, length: i64, item: impl FnOnce([i64; 2]) -> Item<'a>) {
+        let span = [[self.span[0] - length, self.span[0]], [self.span[1], self.span[1] + length]][side];
+        self.span[side] = span[side];
+        self.stretches.insert(side * self.stretches.len(), Stretch { span, item: item(span) });
+    }
+
+    fn name(&self, side: usize) -> String {
+        match [self.stretches.first(), self.stretches.last()][side].map(|it| &it.item) {
+            Some(Item::Placed(seat, _)) => seat.name.to_string(),
+            Some(Item::Derived(it)) => format!("the {}", it.kind()),
+            _ => ["its end", "its start"][side].into(),
+        }
+    }
+
+    /// The length of its flange, which must go into one spool with the pipe that it is on.
+    fn flange_length(&self) -> i64 {
+        let is_flange = |it: &&Stretch| matches!(&it.item, Item::Placed(seat, _) if seat.fitting.is_some_and(|it| it.kind() == "flange"));
+        self.stretches.iter().filter(is_flange).map(Stretch::length).sum()
+    }
+}
+
+/// The work on one pipe.
+pub(super) struct Cutter<'a, 'i> {
+    pub plant: Plant<'a>,
+    pub index: &'i dyn Nearby,
+    pub pipe: u32,
+    pub run: Run,
+    pub row: Row<'a>,
+    pub inputs: Vec<u32>,
+    pub sequels: Vec<u32>,
+}
+
+impl<'a> Plant<'a> {
+    pub(crate) fn cut(
+        self,
+        index: &dyn Nearby,
+        pipe: u32,
+        seats: Vec<Seat<'a>>,
+    ) -> Result<Cutting<'a>, Fault> {
+        let run = self.run(pipe).ok_or(None)?;
+        let Some(row) = self.row_of(pipe, pipe)? else { return Cutting::as_drawn(run, seats).ok_or(None) };
+        let mut cutter = Cutter {
+            plant: self,
+            index,
+            pipe,
+            run,
+            row,
+            inputs: vec![row.shape.slot()],
+            sequels: Vec::new(),
+        };
+        let stretches = if run.length() == 0 { Vec::new() } else { cutter.stretches(&seats)? };
+        let Cutter { mut inputs, sequels, .. } = cutter;
+        inputs.sort_unstable_by_key(|&it| self.raw().shape_id(it));
+        inputs.dedup();
+        inputs.retain(|&it| it != pipe);
+        Ok(Cutting { run, row: Some(row), stretches, inputs, sequels })
+    }
+
+    pub(super) fn bore(self, pipe: u32) -> Option<i64> {
+        Some(self.solver().value(self.raw().attr(pipe, &Field::Bore)?)).filter(|&bore| in_range(bore))
+    }
+
+    /// The row of a pipe, if it has a specification. A fault is that of the pipe which `asks`.
+    pub(crate) fn row_of(self, pipe: u32, asks: u32) -> Result<Option<Row<'a>>, Fault> {
+        let Some(spec) = self.layout.shape_at(pipe).and_then(spec_of) else { return Ok(None) };
+        let bore = self.bore(pipe).ok_or(None)?;
+        let rows = Row::all_for(self.layout, &spec, bore);
+        let cause = match rows[..] {
+            [] => "no specification of that name has a row for that bore",
+            [row, ref twins @ ..] if twins.iter().all(|it| it.cells() == row.cells()) => {
+                return Ok(Some(row));
+            }
+            _ => "that has been imported twice, with different figures: import it again",
+        };
+        let name = self.raw().shape_name(pipe);
+        let message = format!("{name} is of “{spec:.80}” at bore {}, and {cause}", format_mm(bore));
+        Err(self.fault(ProblemKind::Spec, asks, &[pipe], message))
+    }
+
+    pub(super) fn fault(self, kind: ProblemKind, pipe: u32, others: &[u32], message: String) -> Fault {
+        let shapes =
+            Vec::from_iter([pipe].into_iter().chain(others.iter().copied().filter(|&it| it != pipe)));
+        Some(self.between(kind, &shapes, None, message).into())
+    }
+}
+
+impl<'a> Cutter<'a, '_> {
+    /// A fault that is so far along the pipe.
+    pub fn fault(&self, kind: ProblemKind, along: i64, others: &[u32], message: String) -> Fault {
+        let [x, y, _] = self.run.at(along.clamp(0, self.run.length()));
+        let fault = self.plant.fault(kind, self.pipe, others, message);
+        fault.map(|it| Problem { gap: Some([[x, y]; 2]), ..*it }.into())
+    }
+
+    pub fn name(&self) -> std::borrow::Cow<'a, str> {
+        self.plant.raw().shape_name(self.pipe)
+    }
+
+    pub fn size(&mut self, row: Row, size: Size) -> Result<i64, Fault> {
+        self.inputs.push(row.shape.slot());
+        row.size(size).ok_or_else(|| {
+            let (name, heading, bore) = (self.name(), size.heading(), format_mm(row.bore));
+            let message =
+                format!("{name} needs the {heading} of “{}” at bore {bore}, which that lacks", row.spec);
+            self.plant.fault(ProblemKind::Spec, self.pipe, &[], message)
+        })
+    }
+
+    /// Something that this pipe alone has.
+    fn own(&self, form: Form, row: Row<'a>, span: [i64; 2]) -> Item<'a> {
+        Item::Derived(Derived { form, row, owner: self.pipe, centre: self.run.at(span[0].midpoint(span[1])) })
+    }
+
+    fn weld(&self, span: [i64; 2]) -> Stretch<'a> {
+        Stretch { span, item: self.own(Form::Weld, self.row, span) }
+    }
+
+    /// If a fitting is of a larger bore, welds a reducer to each side of it on which the pipe comes out.
+    pub fn reduce(&mut self, block: &mut Block<'a>, row: Row<'a>, sides: [bool; 2]) -> Result<(), Fault> {
+        for side in (0..2).filter(|&side| sides[side] && row.bore > self.row.bore).collect::<Vec<_>>() {
+            let (gap, length) = (self.size(row, Size::Gap)?, self.size(row, Size::Reducer)?);
+            block.grow(side, gap, |span| self.own(Form::Weld, row, span));
+            block.grow(side, length, |span| self.own(Form::Reducer { to_bore: self.row.bore }, row, span));
+        }
+        Ok(())
+    }
+
+    fn stretches(&mut self, seats: &[Seat<'a>]) -> Result<Vec<Stretch<'a>>, Fault> {
+        let mut blocks = seats.iter().map(|seat| self.placed(seat, seats)).collect::<Result<Vec<_>, _>>()?;
+        blocks.extend(self.corners(seats)?);
+        blocks.sort_by_key(|block| block.middle);
+        let mut stretches = blocks.first().map(|it| it.stretches.clone()).unwrap_or_default();
+        for [before, after] in blocks.array_windows() {
+            stretches.extend(self.between(before, after)?);
+            stretches.extend(after.stretches.iter().cloned());
+        }
+        Ok(stretches)
+    }
+
+    fn between(&mut self, before: &Block<'a>, after: &Block<'a>) -> Result<Vec<Stretch<'a>>, Fault> {
+        let (span @ [from, to], sides) = ([before.span[1], after.span[0]], [before.side, after.side]);
+        let is_bolted =
+            sides.contains(&Side::Faced) && sides.iter().all(|it| matches!(it, Side::Faced | Side::Plain));
+        if is_bolted && (-ROUNDING..=WIDEST_GASKET).contains(&(to - from)) {
+            return Ok(Vec::new());
+        }
+        let welded = sides.map(|it| matches!(it, Side::Welded | Side::Faced));
+        let gap = if welded.contains(&true) { self.size(self.row, Size::Gap)? } else { 0 };
+        // Beyond its ends, the next pipe might count that weld too.
+        let is_within = from >= 0 && to <= self.run.length();
+        if welded == [true; 2] && is_within && to >= from && (to - from - gap).abs() < SHORTEST_PIECE {
+            return Ok(vec![self.weld(span)]);
+        }
+        let bare @ [start, end] = [from + gap * i64::from(welded[0]), to - gap * i64::from(welded[1])];
+        if end - start < SHORTEST_PIECE {
+            let by = if end < start { start - end } else { start + SHORTEST_PIECE - end };
+            let (name, first, second) = (self.name(), before.name(1), after.name(0));
+            let message = format!("{name} is {} mm too short between {first} and {second}", format_mm(by));
+            let placed = |it: &Stretch| {
+                if let Item::Placed(seat, _) = &it.item { Some(seat.fitting?.slot()) } else { None }
+            };
+            let others = Vec::from_iter(before.stretches.iter().chain(&after.stretches).filter_map(placed));
+            let fault = self.fault(ProblemKind::Short, from.midpoint(to), &others, message);
+            return Err(fault.map(|it| Problem { by: Some(by), ..*it }.into()));
+        }
+        let with_weld =
+            |block: &Block| Some(block.flange_length()).filter(|&it| it > 0).map_or(0, |it| it + gap);
+        let pieces = self.in_stock_lengths(bare, with_weld(before) + with_weld(after))?;
+        let [first, last] =
+            [(0, [from, start]), (1, [end, to])].map(|(side, span)| welded[side].then(|| self.weld(span)));
+        Ok(first.into_iter().chain(pieces).chain(last).collect())
+    }
+
+    /// Whole lengths from the start on, and the rest. If that would be shorter than the bore, the last two are alike.
+    fn in_stock_lengths(
+        &mut self,
+        [mut from, to]: [i64; 2],
+        flanges: i64,
+    ) -> Result<Vec<Stretch<'a>>, Fault> {
+        let (row, mut longest) = (self.row, i64::MAX);
+        for (size, less) in
+            [(Size::Stock, 0), (Size::Spool, flanges)].into_iter().filter(|it| row.states(it.0))
+        {
+            longest = longest.min(self.size(row, size)? - less);
+        }
+        let mut stretches = Vec::new();
+        while to - from > longest {
+            let gap = self.size(row, Size::Gap)?;
+            if longest < 2 * (gap + SHORTEST_PIECE) || (to - from) / longest >= MOST_PIECES {
+                let (name, bore) = (self.name(), format_mm(row.bore));
+                let message = format!(
+                    "the stock or the spool of “{}” at bore {bore} is too short to make {name} from",
+                    row.spec
+                );
+                return Err(self.plant.fault(ProblemKind::Spec, self.pipe, &[], message));
+            }
+            let is_stub = to - from - longest - gap < row.bore.clamp(SHORTEST_PIECE, longest / 2);
+            let seam = if is_stub {
+                centred(from.midpoint(to), gap)
+            } else {
+                [from + longest, from + longest + gap]
+            };
+            stretches.extend([Stretch { span: [from, seam[0]], item: Item::Piece }, self.weld(seam)]);
+            from = seam[1];
+        }
+        stretches.push(Stretch { span: [from, to], item: Item::Piece });
+        Ok(stretches)
+    }
+}

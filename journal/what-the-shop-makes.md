@@ -1,0 +1,64 @@
+# What the shop makes
+
+## The problem
+
+A piping lead's verdict on 0.5.0 was "not for fabrication". Ten corners billed no elbow, each cut ran to the corner (76 mm too long at DN50), a 3 m riser was not in the cut list, and the full ship had 901 pieces over 6 m and no problem.
+
+## One local function
+
+Elbows, tees, reducers and welds are derived by `Plant::cut`, from one pipe and what touches it.
+
+| option | |
+|---|---|
+| A graph of the whole layout, built once for each paper | The natural way to count each joint once. But the editor finds problems 128 slots at a time, between frames, so it would have needed a second derivation, and the two could disagree: a length of `#error` with no problem, or the reverse |
+| **From each pipe, with an owner for what is shared** | Each joint is worked out once for each of its legs. The oldest of the largest pipes counts it, so two blocks' bills add up with no further rule |
+
+The old cut list found the contacts of every fitting of the layout before it cut one pipe. It now asks from the pipe, so a block costs its own pipes and the spatial index.
+
+Angles have no floats. A direction is scaled to 2^60. For two legs `a` and `b`, tan(θ/2) is |a + b| / |a − b|, which gives a bend's take-out with one division. The angle itself, for the arc and the bill, halves four times and sums eight terms. The plain cross product was the first idea: its square reaches 10^50 at the largest coordinates.
+
+## Rules that had a choice
+
+| question | chosen | instead of |
+|---|---|---|
+| A branch of a smaller bore | An equal tee and a reducer | A reducing tee. Its branch is shorter than the `tee` column says (89 against 105 at DN100 by DN50), so that would be a guess |
+| A flange that is drawn 50 long and is 63.5 | Its middle stays, unless a face is against something | Always the middle: every flange that is drawn against its valve would overlap it by 6.75 mm, and be a problem |
+| When a corner is an elbow | Within 0.05° | Exactly. Two legs that each fall by 1 in 100 are 0.006° off square, and would have been a bend |
+| A specified pipe that meets one with none | A problem | Taking the one specification for both |
+| The rest of a long pipe | Whole lengths, and no stub | Equal parts, which waste stock and have fractions |
+
+## Rows as shapes
+
+A row is a shape with the id `spec/NAME/BORE`. One shape for each specification would have passed the limit of 255 attributes at 15 bores, and a freeze would have held every bore. A post was no option, since releases are stored without posts. The id makes the look-up constant, and two imports at once show as two shapes that were given one id.
+
+## Freezes
+
+A frozen pipe's cut depends on its row, but also on the angle and bore of its neighbour. Three rules were weighed.
+
+| rule | fails |
+|---|---|
+| A problem while a neighbour is not frozen | At every block's edge, at once |
+| Freeze the neighbours too | They have neighbours. A problem only for those made after the freeze misses a ripple, which writes nothing |
+| **Freeze on through shared fittings, as far as a flange, a valve or a straight joint** | It can take in more than was asked. But a straight joint that later bends becomes a shared fitting with a pipe that is not frozen, which is a problem, so no case is silent |
+
+## Turning heights on
+
+A stored layout may have `z1` or `spec` with another meaning, and a new one must need no switch. The state had nothing that tells them apart.
+
+| option | why not |
+|---|---|
+| Count an attribute that was written at level 8 | An old script that goes on writing its `z` would turn it into a height, shape by shape |
+| The upgrade adds a shape that says "off" | It changes the digest of what was stored, and old releases have no such shape |
+| The first such edit adds a post | Tried on paper first. Releases are stored without posts |
+| They count once the layout has a specification | A riser with no specification would have no length |
+| **The first such edit has `Op::TurnOn`, if the layout has no attribute of that name** | Two times in the state, stored as `OneValue` is. A 0.5.0 client never says it, which is right |
+
+An edit that brings a deleted shape back does not turn them on, or an Undo would change what an attribute means.
+
+## Heights are not tied
+
+The editor could have defined `Q.z1 = P.z2` at each joint. A ring of pipes would then close a loop on a third axis, and every stored run would need new constraints before it could be lifted. A gesture writes all the heights that must follow, in one edit. The price is that a colleague's new run can be left behind, which is a `height` problem that **Add a riser** or a second **Height** mends.
+
+## The seeded test
+
+`making.rs` draws, lifts, drags, turns and pastes, and then adds up the centre line in floats from places alone. Its first failure, at seed 65, was its own: on a pipe at 55°, a valve's symbol reaches a corner that the valve is 100 mm clear of. Such states, and fittings that are drawn against each other, are left to the tests by hand, and the test fails if they are more than a tenth.

@@ -1,0 +1,35 @@
+/** Specifications, heights and risers. */
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { scenario } from "./harness/scenario";
+import { becomes } from "./harness/wait";
+
+const layout = [{ shape: "P", kind: "pipe", x1: 100, y1: 300, x2: 700, y2: 300, bore: 50 }];
+const LIST = "DN;90° elbow;Gap\r\nDN50;76;1,5\r\n";
+
+scenario("imports a specification, and cuts a pipe with a riser by it", { layout }, async ({ ann, bob }) => {
+  await ann.choose("specs");
+  await ann.the("spec-name").fill("CS");
+  await ann.the("spec-file").setInputFiles({ name: "cs.csv", mimeType: "", buffer: Buffer.from(LIST) });
+  await ann.the("spec-import").click();
+  await becomes(() => ann.the("spec").locator("td").allTextContents(), ["50", "76", "1.5"]);
+  await becomes(() => bob.values("'spec/CS/50'.spec_gap"), [1.5]);
+  const [file] = await Promise.all([
+    bob.page.waitForEvent("download"),
+    bob.choose("specs").then(() => bob.the("spec-export").click()),
+  ]);
+  assert.match(readFileSync(await file.path(), "utf8"), /\r\n50,,76,,,,,,1\.5,/);
+  await ann.the("sheet-close").click();
+
+  await ann.select("P");
+  await ann.the("piping-spec").fill("CS");
+  await ann.the("piping-spec").press("Enter");
+  await becomes(() => bob.values("P.spec"), ["CS"]);
+  await ann.the("riser-height").fill("2000");
+  await ann.the("riser-add").click();
+  await becomes(
+    () => ann.the("piping-parts").locator("span").allTextContents(),
+    ["90° elbow", "76", "pipe", "1922.5"],
+  );
+});
