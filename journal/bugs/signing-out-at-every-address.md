@@ -40,6 +40,8 @@ The gate judges this, so open connections end too. A token that was stored befor
 
 Two hosts such as `a.com` and `b.com` had counted as one domain, and were not visited. A shared parent now needs a dot.
 
+The cluster's secret has no account, and was first left out. A browser now stores a token for it too, whose sign-outs have a key of their own in the register. It is the secret in all but that it makes nobody a node or a machine.
+
 **Cost.** A sign-out writes to the register. While a host is silent, the cluster hears 2 s later. The user's other browsers at a missed host must sign in again, and lose their stored copies, though not their unsaved edits.
 
 **Tests.** "signing out ends a token that is stored at a host which it cannot reach", and those in `access/src/sign_outs.rs`.
@@ -50,4 +52,3 @@ The missed host's page has only its own storage and the cluster's word. Neither 
 
 - **A user who is signed in only at that host.** The page that signs out has no token of theirs. To end everybody's would let any viewer sign the whole yard out. Giving a browser one name at all hosts needs the same visits at each sign-in, which miss the same hosts.
 - **No arbiter.** The page has forgotten its tokens, and cannot tell the cluster later. To keep one for that would keep a way in.
-- **The cluster's secret** has no account and no token. This one could be fixed, by a kind of token that stands for the secret in the editor and makes nobody a node.

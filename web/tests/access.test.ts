@@ -377,6 +377,26 @@ scenario(
   },
 );
 
+scenario(
+  "signing out ends what stands for the secret at a host which it cannot reach",
+  { layout, people: 1 },
+  async ({ ann, cluster, openTab }) => {
+    const missed = pageAt(cluster, 1).replace("127.0.0.1", "localhost");
+    const secret =
+      new URLSearchParams(new URL(cluster.urlAt(0)).hash.slice(1)).get("secret") ?? assert.fail();
+    const other = await openTab(0, `${missed}#secret=${secret}&${VIEW}`);
+    const stored = await other.page.evaluate(() => JSON.stringify(localStorage));
+    assert.ok(!stored.includes(secret), "the secret is stored");
+    await other.page.goto("about:blank");
+    await ann.choose("sign-out");
+    await ann.says("cover", /Sign in to main/);
+    await other.page.goto(missed);
+    await other.says("cover", /Sign in to main/);
+    await openAs(other, missed, secret);
+    await ann.page.close();
+  },
+);
+
 scenario("a sign-in link works wherever it is put", { layout }, async ({ ann, cluster }) => {
   const page = pageAt(cluster, 0);
   const linkOf = async (name: string) => `${page}#secret=${await addUser(cluster, name, "editor")}`;

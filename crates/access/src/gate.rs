@@ -141,7 +141,8 @@ impl Gate {
 
     /// An admitted user, as things stand now.
     pub fn confirm(&self, user: &User) -> Result<User, Denied> {
-        let judged = user.claims.map(|claims| self.judge(claims, self.date_and_doubt_us())).transpose()?;
+        let claims = user.claims.or(user.stand_in);
+        let judged = claims.map(|claims| self.judge(claims, self.date_and_doubt_us())).transpose()?;
         let user = self.on_layout(judged.unwrap_or_else(|| user.clone()));
         self.unless_deaf(user.ok_or(Denied::SignIn(ROLE_TAKEN))?)
     }
@@ -149,6 +150,11 @@ impl Gate {
     fn unless_deaf(&self, user: User) -> Result<User, Denied> {
         let outage = user.claims.and_then(|_| self.0.outage.borrow().clone());
         outage.map_or(Ok(user), |outage| Err(Denied::Unavailable(outage)))
+    }
+
+    /// The user that some claims of this gate's own making stand for.
+    pub fn admit_claims(&self, claims: Claims) -> Result<User, Denied> {
+        self.confirm(&self.judge(claims, self.date_and_doubt_us())?)
     }
 
     /// The same as [`admit`](Self::admit), by what the node last knew.
@@ -175,13 +181,7 @@ impl Gate {
                 self.judge(claims, date_and_doubt_us)
             }
             Some(_) => Err(Denied::SignIn("the token is damaged, or is another cluster's")),
-            None if blake3::hash(secret.as_bytes()) == self.0.secret => Ok(User {
-                name: SECRET_NAME.into(),
-                role: Role::Administrator,
-                author: Author::SECRET,
-                claims: None,
-                is_archived: false,
-            }),
+            None if blake3::hash(secret.as_bytes()) == self.0.secret => Ok(holder_of_secret(None)),
             None => Err(Denied::SignIn("the secret is wrong")),
         }
     }
@@ -221,7 +221,7 @@ impl Gate {
     /// Checks that a caller is the node that it says it is. No token will do, and where the cluster has
     /// certificates, nor will the secret without that of the node's machine.
     pub fn admit_node(&self, caller: &Caller, secret: &str, layout: &str, name: &str) -> Result<(), Denied> {
-        if self.admit(secret, layout)?.claims.is_some() {
+        if !self.admit(secret, layout)?.has_secret() {
             return Err(Denied::Forbidden("a token does not make its holder a node".into()));
         }
         if self.0.has_certificates && caller.node.as_deref() != Some(loft_cluster::machine_of(name)) {
@@ -307,6 +307,10 @@ impl Gate {
 
     fn judge(&self, claims: Claims, (date_us, doubt_us): (u64, u64)) -> Result<User, Denied> {
         let directory = self.directory();
+        if claims.author == Author::SECRET {
+            let stands = claims.stored.is_some_and(|it| !directory.secret_sign_outs.have_missed(it));
+            return stands.then(|| holder_of_secret(Some(claims))).ok_or(Denied::SignIn(REVOKED));
+        }
         let account =
             directory.accounts.get(&claims.author).filter(|it| it.newest_generation() >= claims.generation);
         let account = account.ok_or(Denied::Unavailable("this node has not heard of the user yet".into()))?;
@@ -330,8 +334,20 @@ impl Gate {
             return Err(Denied::Unavailable(problem.into()));
         }
         let (name, author) = (account.name.clone(), claims.author);
-        Ok(User { name, role: role.min(claims.role), author, claims: Some(claims), is_archived: false })
+        Ok(User {
+            name,
+            role: role.min(claims.role),
+            author,
+            claims: Some(claims),
+            stand_in: None,
+            is_archived: false,
+        })
     }
+}
+
+fn holder_of_secret(stand_in: Option<Claims>) -> User {
+    let (name, role, author) = (SECRET_NAME.into(), Role::Administrator, Author::SECRET);
+    User { name, role, author, claims: None, stand_in, is_archived: false }
 }
 
 /// Whether the value has changed.

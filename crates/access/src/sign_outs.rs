@@ -4,13 +4,23 @@
 
 use std::collections::BTreeMap;
 
-use loft_wire::{Author, Claims, StoredAt};
+use loft_wire::{Author, Claims, Role, StoredAt};
 use serde::{Deserialize, Serialize};
 
-use crate::Users;
+use crate::{User, Users};
 
 /// Any further ones count as missed.
 const MAX_HOSTS: usize = 128;
+
+/// Like the secret, the token that stands for it does not expire.
+const FOR_THE_SECRET: Claims = Claims {
+    author: Author::SECRET,
+    role: Role::Administrator,
+    generation: 0,
+    expires_s: u64::MAX,
+    id: 0,
+    stored: None,
+};
 
 /// One user's.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,15 +51,23 @@ fn hash_of(host: &str) -> u64 {
 
 impl Users {
     /// The claims for a page at a host to store, unless it has them. One that it has stored already is older than any sign-out.
-    pub fn to_store(&self, claims: &Claims, host: &str, is_new: bool) -> Option<Claims> {
-        let (host, count) = (hash_of(host), self.accounts.get(&claims.author)?.sign_outs.count);
+    pub fn to_store(&self, user: &User, host: &str, is_new: bool) -> Option<Claims> {
+        let claims = &user.claims.or(user.stand_in).unwrap_or(FOR_THE_SECRET);
+        let sign_outs = match claims.author {
+            Author::SECRET => &self.secret_sign_outs,
+            author => &self.accounts.get(&author)?.sign_outs,
+        };
+        let (host, count) = (hash_of(host), sign_outs.count);
         let stored = Some(StoredAt { host, sign_outs: if is_new { count } else { 0 } });
         claims.stored.is_none_or(|it| it.host != host).then_some(Claims { stored, ..*claims })
     }
 
     /// Ends what a user's browsers have stored, but at the hosts where the one that signs out can forget its own.
     pub fn end_stored_tokens(&mut self, author: Author, reached: &[String]) {
-        let old = &mut self.account(author).sign_outs;
+        let old = match author {
+            Author::SECRET => &mut self.secret_sign_outs,
+            _ => &mut self.account(author).sign_outs,
+        };
         let reached = reached.iter().take(MAX_HOSTS).map(|it| hash_of(it));
         let reached = reached.map(|host| (host, old.last_to_miss(host))).collect();
         *old = SignOuts { count: old.count.saturating_add(1), reached };
@@ -59,12 +77,37 @@ impl Users {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Gate, Role};
+    use crate::Gate;
+
+    const CLUSTER: &str = r#"{"cluster":"test","layout":"main","secret":"secret","nodes":[]}"#;
+
+    fn showing(claims: Claims) -> User {
+        let (author, role) = (claims.author, claims.role);
+        User { name: String::new(), role, author, claims: Some(claims), stand_in: None, is_archived: false }
+    }
+
+    #[test]
+    fn a_browser_stores_a_token_for_the_secret_which_a_sign_out_ends() {
+        let (gate, mut users) = (Gate::new(&serde_json::from_str(CLUSTER).unwrap()), Users::default());
+        let holder = gate.admit("secret", "main").unwrap();
+        let [at_a, at_b] = ["a", "b"].map(|it| gate.issue(&users.to_store(&holder, it, true).unwrap()).token);
+        let browser = gate.admit(&at_b, "main").unwrap();
+        assert_eq!((browser.author, browser.role, &*browser.name), (holder.author, holder.role, "admin"));
+        assert!(
+            holder.has_secret() && !browser.has_secret() && users.to_store(&browser, "b", true).is_none()
+        );
+
+        users.end_stored_tokens(Author::SECRET, &["a".into()]);
+        let entries = users.changes_since(&Users::default());
+        let entries = entries.iter().map(|(key, value)| (key.as_str(), value.as_deref().unwrap()));
+        gate.learn(1, Users::read(entries).unwrap());
+        assert_eq!(["secret", &at_a, &at_b].map(|it| gate.admit(it, "main").is_ok()), [true, true, false]);
+        assert!(gate.confirm(&browser).is_err(), "an open connection ends too");
+    }
 
     #[test]
     fn a_sign_out_ends_its_users_stored_tokens_at_the_hosts_that_it_missed() {
-        let cluster = r#"{"cluster":"test","layout":"main","secret":"secret","nodes":[]}"#;
-        let (gate, mut users) = (Gate::new(&serde_json::from_str(cluster).unwrap()), Users::default());
+        let (gate, mut users) = (Gate::new(&serde_json::from_str(CLUSTER).unwrap()), Users::default());
         gate.set_date(0, 0);
         let [ann, bob] = [("ann", 1), ("bob", 2)].map(|(name, id)| {
             users.add(name, Role::Editor).unwrap();
@@ -76,13 +119,13 @@ mod tests {
             gate.learn(version, users.clone());
             gate.admit(&gate.issue(&claims).token, "main").is_ok()
         };
-        let [at_a, at_b] = ["a", "b"].map(|host| users.to_store(&ann, host, true).unwrap());
-        let bobs = users.to_store(&bob, "b", true).unwrap();
-        assert_eq!(users.to_store(&at_a, "a", true), None);
-        assert_eq!(users.to_store(&at_a, "b", true), Some(at_b));
+        let [at_a, at_b] = ["a", "b"].map(|host| users.to_store(&showing(ann), host, true).unwrap());
+        let bobs = users.to_store(&showing(bob), "b", true).unwrap();
+        assert_eq!(users.to_store(&showing(at_a), "a", true), None);
+        assert_eq!(users.to_store(&showing(at_a), "b", true), Some(at_b));
 
         users.end_stored_tokens(ann.author, &["a".into()]);
-        let [later, older] = [true, false].map(|is_new| users.to_store(&ann, "b", is_new).unwrap());
+        let [later, older] = [true, false].map(|is_new| users.to_store(&showing(ann), "b", is_new).unwrap());
         assert_eq!([ann, at_a, later, bobs].map(|it| admits(&users, it)), [true; 4]);
         assert_eq!([at_b, older].map(|it| admits(&users, it)), [false; 2]);
 

@@ -20,11 +20,18 @@ pub struct User {
     pub author: Author,
     /// `None` for the cluster's secret.
     pub claims: Option<Claims>,
+    /// The claims of a token that a browser has stored in place of the secret, if that was shown.
+    pub stand_in: Option<Claims>,
     /// Whether the layout is archived, so that no role may edit it.
     pub is_archived: bool,
 }
 
 impl User {
+    /// Whether the cluster's secret itself was shown.
+    pub fn has_secret(&self) -> bool {
+        self.claims.is_none() && self.stand_in.is_none()
+    }
+
     /// Checks that the user has at least this role.
     pub fn require(&self, needed: Role) -> Result<(), Denied> {
         let Self { name, role, .. } = self;

@@ -13,6 +13,7 @@ use crate::{Provider, Scope};
 const USERS: &str = "access/users/";
 const TOKENS: &str = "access/tokens/";
 const PROVIDER: &str = "access/provider";
+const SECRET_SIGN_OUTS: &str = "access/sign-outs";
 const FORBIDS_STORED_COPIES: &str = "access/forbids-stored-copies";
 
 /// A named user. An account outlives its user, so that old edits keep their author.
@@ -68,6 +69,8 @@ pub struct Users {
     /// Numbered from 1 without a gap, so two new users compete for one key, and one hears of the other.
     pub(crate) accounts: BTreeMap<Author, Account>,
     pub(crate) tokens: BTreeMap<u64, Issued>,
+    /// Of browsers that were given the cluster's secret.
+    pub(crate) secret_sign_outs: SignOuts,
     /// Where people sign in, if they can.
     pub provider: Option<Provider>,
     /// Whether browsers and client folders are told to keep no layout.
@@ -151,6 +154,8 @@ impl Users {
                 directory.tokens.insert(u64::from_str_radix(id, 16)?, serde_json::from_slice(value)?);
             } else if key == PROVIDER {
                 directory.provider = Some(serde_json::from_slice(value)?);
+            } else if key == SECRET_SIGN_OUTS {
+                directory.secret_sign_outs = serde_json::from_slice(value)?;
             } else if key == FORBIDS_STORED_COPIES {
                 directory.forbids_stored_copies = serde_json::from_slice(value)?;
             }
@@ -177,6 +182,10 @@ impl Users {
                     .then(|| (PROVIDER.into(), self.provider.as_ref().map(encode))),
             )
             .chain(
+                (self.secret_sign_outs != old.secret_sign_outs)
+                    .then(|| (SECRET_SIGN_OUTS.into(), Some(encode(&self.secret_sign_outs)))),
+            )
+            .chain(
                 (self.forbids_stored_copies != old.forbids_stored_copies)
                     .then(|| (FORBIDS_STORED_COPIES.into(), Some(encode(&self.forbids_stored_copies)))),
             )
@@ -186,7 +195,7 @@ impl Users {
     /// The entries that a layout's backup holds, for a cluster whose first layout it will be.
     /// Tokens are signed for one cluster, and an invitation may have been used since.
     pub fn into_backup(mut self, scope: &Scope) -> impl Iterator<Item = (String, Vec<u8>)> {
-        self.tokens.clear();
+        (self.tokens, self.secret_sign_outs) = Default::default();
         for account in self.accounts.values_mut() {
             let role = account.role_on(scope);
             account.role = role.or(account.role.and(Some(Role::Viewer)));

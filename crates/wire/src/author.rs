@@ -119,7 +119,7 @@ impl Claims {
     pub fn read(token: &str) -> Option<(Self, &str)> {
         let mut parts = token.strip_prefix(TOKEN_PREFIX)?.strip_prefix('.')?.splitn(6, '.');
         let mut claims = Self {
-            author: Author(parts.next()?.parse().ok().filter(|number| (1..=Author::MAX.0).contains(number))?),
+            author: Author(parts.next()?.parse().ok().filter(|&number| number <= Author::MAX.0)?),
             role: parts.next()?.parse().ok()?,
             generation: parts.next()?.parse().ok()?,
             expires_s: parts.next()?.parse().ok()?,

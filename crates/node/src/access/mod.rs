@@ -98,8 +98,8 @@ pub async fn nodes(
     user: User,
     headers: HeaderMap,
 ) -> Result<Json<Value>, Denied> {
-    let to_store = token_to_store(&node, &user, &headers)?;
-    let user = User { claims: to_store.or(user.claims), ..user };
+    let to_store = token_to_store(&node, &user, &headers);
+    let user = to_store.map_or(Ok(user), |claims| node.gate.admit_claims(claims))?;
     let describe = |node: &loft_cluster::Node| json!({"name": node.name, "site": node.site, "role": node.role, "address": node.address});
     let nodes: Vec<_> = node.listing().file.without_missing().nodes.iter().map(describe).collect();
     // The same token, but with the role that it has now. A copy reads its role from its token.
@@ -120,11 +120,8 @@ pub async fn nodes(
 }
 
 /// The claims of the token that a page is to store in place of the one that it has shown.
-fn token_to_store(node: &Node, user: &User, headers: &HeaderMap) -> Result<Option<Claims>, Denied> {
-    let host = headers.get(PAGE_HOST).and_then(|it| it.to_str().ok());
-    let host = host.filter(|_| crate::level::known(node) >= Level::BROWSER_TOKENS);
-    let to_store =
-        |(claims, host)| node.gate.directory().to_store(&claims, host, !headers.contains_key(WAS_STORED));
-    let Some(claims) = user.claims.zip(host).and_then(to_store) else { return Ok(None) };
-    node.gate.confirm(&User { claims: Some(claims), ..user.clone() }).map(|it| it.claims)
+fn token_to_store(node: &Node, user: &User, headers: &HeaderMap) -> Option<Claims> {
+    let host = headers.get(PAGE_HOST)?.to_str().ok();
+    let host = host.filter(|_| crate::level::known(node) >= Level::BROWSER_TOKENS)?;
+    node.gate.directory().to_store(user, host, !headers.contains_key(WAS_STORED))
 }

@@ -102,13 +102,12 @@ pub async fn sign_out(
     body: Option<Json<SignOut>>,
 ) -> Result<(), Failure> {
     let body = body.filter(|_| crate::level::known(&node) >= Level::BROWSER_TOKENS);
-    let Some(claims) = user.claims.filter(|claims| body.is_some() || !node.gate.directory().lists(claims))
-    else {
+    if body.is_none() && user.claims.is_none_or(|claims| node.gate.directory().lists(&claims)) {
         return Ok(());
-    };
+    }
     update(&node, |directory| {
-        directory.sign_out(&claims, node.gate.now_s());
-        body.iter().for_each(|it| directory.end_stored_tokens(claims.author, &it.reached));
+        user.claims.iter().for_each(|claims| directory.sign_out(claims, node.gate.now_s()));
+        body.iter().for_each(|it| directory.end_stored_tokens(user.author, &it.reached));
         Ok(())
     })
     .await?;

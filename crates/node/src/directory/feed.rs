@@ -58,7 +58,7 @@ pub fn update_from(register: &Register, after: u64) -> Update {
 /// The users' entries hold the provider's secret, which no token may read.
 pub fn require_machine(user: &User) -> Result<(), Denied> {
     let problem = || Denied::Forbidden("a token does not make its holder a machine".into());
-    user.claims.is_none().then_some(()).ok_or_else(problem)
+    user.has_secret().then_some(()).ok_or_else(problem)
 }
 
 pub(super) async fn next(
