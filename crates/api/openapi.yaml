@@ -1846,6 +1846,7 @@ components:
             removed: { type: integer, description: Constraints and checks. }
             subjects: { type: array, items: { type: string }, description: Up to three shapes that its author worked on. }
             freezes: { type: array, items: { type: object }, description: "Each has a freeze's name as `freeze`, `thaw` or `mend`." }
+            joint: { const: true, description: "It counts a move that it made together with other offline changes that arrived with it, which were too many to tell apart." }
             provisional: { const: true, description: "It is not settled. Edits that this server lacks, and verdicts, may change what it did." }
             before: { type: object, description: The values of `shape` that it changed. }
             after: { type: object }

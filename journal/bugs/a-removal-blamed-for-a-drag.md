@@ -44,8 +44,8 @@ One laptop widened A by 30, and another moved it by 5. B's tie was removed befor
 A keep that was divided earlier is taken back likewise, so a chain of removals works. The shares first came after all the edits' own rows, as corrected keeps do. Seed 3 of `offline_gestures_are_named_for_what_they_did_whatever_has_been_untied_meanwhile` showed why they cannot:
 a gesture that turns the constraint round has its keep on another attribute, which a later gesture's write outranks, and which may end as it began. Each share now follows its gesture's own rows.
 
-**Still open.** There can be as many shares as removals times gestures, so a cut does a fixed amount of this work, counted alike on every server. That was not timed.
-Past that, one edit is named for the sum, as before.
+**The bound.** There can be as many shares as removals times gestures, so a cut does a fixed amount of this work, counted alike on every server. That was not timed.
+Past that, one edit has the sum, and [says so](#past-the-bound).
 Taking that one back asks if a corrected keep went a distance that nothing else of the change did.
 
 **It did change values, at first.** The shares are worked out in the layout whose keeps count, by steps that are then reversed. A shape's first value was taken back to "unwritten", which the layout stores under a priority of its own, so the reverse step did not know it and did nothing.
@@ -64,3 +64,19 @@ A clone counts as a quarter of the layout's shapes, so a full ship affords some 
 | 953 | A keep that is as its author carried it has no shares | Two edits had moved it out and back. Such keeps are now divided too, but only within a 64th of the work, since most removals are of that kind |
 
 **Why a bound stays.** The shares are a number for each removal and gesture: 1,000 removals along a chain that 1,000 offline drags have moved have a million, which differ. They cannot wait for a question, since an outranked write is gone by then. So the choice is between a bound and settlement that stalls for everybody, and no value depends on them.
+
+## Past the bound
+
+One change was named for the sum, with no sign of that.
+
+| option | why not, or why |
+|---|---|
+| One walk or one clone for all removals of a group | The layout moves on between removals, and the answer alone has removals times gestures numbers |
+| **A budget that grows by a solve for each overdue op** | Chosen. Remembering edits no longer comes out of it, and has its own cap of 2^20 notes. 50,000 gestures behind one removal are now divided. It does little for clones of a full ship |
+| Mark every keep that the budget did not reach | A laptop that deletes or re-ties a block in one gesture would be said to have had company |
+| **Find the first two changes upstream of each keep that is not divided** | Chosen. It is one more spread over the overdue edits' reach, in which an attribute is taken at most twice. One change is exact at any size. With two, the row is joint |
+
+The second choice also covers keeps that were divided, but whose shares did not lead back to the trailing copy's keep. Those fell to one edit silently too. Deletions now count as touches, from level 8.
+A change that only touched something upstream counts as company, though it may have added nothing. None of this was timed, and the manual's figures for rows and full ships follow from the constants.
+
+**Wrong guess.** The mark was first a last field of the row, stored only if true. But rows are also read in sequence, in checkpoints, where a missing field takes its neighbour's byte. It is now a third value of the byte that says a row only thaws, so level 7 stores what it did.

@@ -36,6 +36,8 @@ pub struct Effect {
     pub role: Role,
     /// Whether any of them is [provisional](loft_record::Step::is_provisional).
     pub is_provisional: bool,
+    /// Whether any of them is [joint](loft_settlement::lost::Replaced::is_joint).
+    pub is_joint: bool,
     /// The freezes that it made, mended or thawed.
     pub freezes: Vec<(Subject, Id, Arc<Freeze>)>,
     /// The values that changed, of shapes that were there both before and after, in order of shape and field.
@@ -85,6 +87,8 @@ pub struct Summary {
     pub freezes: Vec<(Subject, String)>,
     /// Whether settlement may yet find otherwise.
     pub is_provisional: bool,
+    /// Whether it counts a move that it made together with other changes that arrived with it.
+    pub is_joint: bool,
 }
 
 impl Shift {
@@ -133,6 +137,7 @@ impl Effect {
             false if earlier.shifts.is_empty() => {}
             false => self.merge(earlier.shifts),
         }
+        self.is_joint |= earlier.is_joint;
         self.freezes.append(&mut earlier.freezes);
         self.imports.append(&mut earlier.imports);
         self.created.append(&mut earlier.created);
@@ -186,6 +191,7 @@ impl Effect {
             attributes: self.written.iter().take(2 * MOST_SUBJECTS).map(|it| it.name().into()).collect(),
             freezes,
             is_provisional: self.is_provisional,
+            is_joint: self.is_joint,
         }
     }
 }

@@ -64,6 +64,7 @@ pub(crate) fn measure(layout: &mut Layout, row: &Replaced, mut reach: Vec<Attr>)
     let written = written.map(|(_, field, _)| field.clone()).collect();
     Effect {
         role: row.role,
+        is_joint: row.is_joint(),
         shifts,
         imports,
         created,
@@ -169,7 +170,7 @@ pub(crate) fn is_plain_thaw(layout: &Layout, row: &Replaced) -> bool {
     let is_thaws = |(shape, field, _): &(Id, Field, _)| {
         raw.attr_of(*shape, field).is_none_or(|it| raw.solver().written(it).1.with_part(0) == row.edit)
     };
-    row.only_thaws && row.writes.iter().all(is_thaws)
+    row.only_thaws() && row.writes.iter().all(is_thaws)
 }
 
 /// The attributes that a thaw lets show: somebody gave them to its shapes unseen by the freeze, and by the thaw too.

@@ -36,7 +36,8 @@ impl Summary {
             }
         }
         let role = if role == Role::Do { String::new() } else { format!("{}: ", role.as_str()) };
-        role + &if parts.is_empty() { "changed nothing".into() } else { parts.join("; ") }
+        let others = if self.is_joint { ", together with other changes that arrived with it" } else { "" };
+        role + &if parts.is_empty() { "changed nothing".into() } else { parts.join("; ") + others }
     }
 }
 

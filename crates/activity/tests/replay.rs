@@ -443,7 +443,7 @@ fn a_freeze_that_puts_unseen_work_back_changes_those_shapes_and_its_thaw_changes
     yard.cut();
     yard.edit(4, &Request::Thaw { freeze: "block".into() }).unwrap();
     yard.cut();
-    assert!(yard.ask(|past| past.rewind().unwrap().next_step().unwrap().unwrap().row.only_thaws));
+    assert!(yard.ask(|past| past.rewind().unwrap().next_step().unwrap().unwrap().row.only_thaws()));
     assert_eq!(Vec::from_iter(yard.ask(|past| past.feed(cursor, 9)).unwrap().shapes), ["A", "B"]);
     let changes = yard.changes_to("A");
     assert_eq!((&ids(&changes)[..2], changes[1].shifts.len()), (&[work, frozen][..], 2));

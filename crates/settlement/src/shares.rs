@@ -15,12 +15,15 @@ use crate::deferred::Deferred;
 use crate::notes::{self, Kept, Place, place_of};
 use crate::upstream::adjustable;
 
-/// A cut divides no further keep once it has done so much work, in attributes walked. It is counted alike on every server.
-const MOST_WORK: usize = 1 << 22;
-/// After so much, it passes over those that have come out as their authors had them, in which shares can only cancel.
-const MOST_WORK_UNCHANGED: usize = MOST_WORK / 64;
-/// What it costs to remember an edit or a write.
-const NOTE_WORK: usize = 16;
+/// The work that any cut may do, in attributes walked. It is counted alike on every server. A keep that it does not reach
+/// goes whole to one gesture, in a row that [says so](crate::lost::Replaced::is_joint) if others are behind it too.
+const LEAST_BUDGET: usize = 1 << 22;
+/// What each op of its overdue edits adds to that.
+const BUDGET_PER_OP: usize = SOLVE_WORK;
+/// After one part in so many, it passes over the keeps that have come out as their authors had them, in which shares can only cancel.
+const PARTS_FOR_UNCHANGED: usize = 64;
+/// A cut divides no further keep once it has so many edits and writes to remember.
+const MOST_NOTES: usize = 1 << 20;
 /// What a solve costs, besides a sixteenth of the walk.
 const SOLVE_WORK: usize = 64;
 
@@ -60,6 +63,8 @@ pub(crate) struct Sharing {
     /// By each attribute that their constraints could adjust.
     endings: FxHashMap<Place, Vec<Arc<Ending>>>,
     work: usize,
+    op_count: usize,
+    note_count: usize,
     pub shares: Shares,
 }
 
@@ -69,7 +74,8 @@ impl Sharing {
         if self.overdue.is_empty() {
             self.settled_us = bound_us;
         }
-        if self.spend(NOTE_WORK) {
+        self.op_count += edit.ops.len();
+        if self.has_room_for(1) {
             self.overdue.insert(edit.priority(), edit.priority());
         }
     }
@@ -96,7 +102,7 @@ impl Sharing {
             let going = self.runs.get_mut(&place).and_then(|it| it.last_mut());
             if let Some(run) = going.filter(|it| it.gesture == gesture && it.last == before.0) {
                 run.last = last;
-            } else if self.spend(NOTE_WORK) {
+            } else if self.has_room_for(1) {
                 self.runs.entry(place).or_default().push(Run { gesture, last, before });
             }
         }
@@ -129,7 +135,7 @@ impl Sharing {
         let mut after = keeps(layout);
         self.note_ending(layout, con, [removal, version]);
         let was_settled = removal.time() <= self.settled_us && !self.overdue.contains_key(&edit);
-        let is_due = was_settled && (!is_as_carried || self.work <= MOST_WORK_UNCHANGED);
+        let is_due = was_settled && (!is_as_carried || self.work <= self.budget() / PARTS_FOR_UNCHANGED);
         let Some(steps) = is_due.then(|| self.steps_behind(layout, con)).flatten() else {
             let replaced =
                 places.iter().zip(after).filter(|(place, keep)| notes::kept(layout, place) != *keep);
@@ -158,7 +164,7 @@ impl Sharing {
     fn note_ending(&mut self, layout: &Layout, con: Con, [removal, version]: [Priority; 2]) {
         let Some(&gesture) = self.overdue.get(&removal.with_part(0)) else { return };
         let (raw, solver) = (layout.raw(), layout.raw().solver());
-        if !self.spend(4 * NOTE_WORK * solver.terms(con).count()) {
+        if !self.has_room_for(4 * solver.terms(con).count()) {
             return;
         }
         let ending = Arc::new(Ending {
@@ -221,13 +227,23 @@ impl Sharing {
         }
         steps.values_mut().for_each(|it| it.sort_by_key(|it| it.0));
         let cloning = if reties(&steps) { layout.shape_count() / 4 } else { 0 };
-        self.spend(cloning + upstream.len() + steps.len() * (SOLVE_WORK + upstream.len() / 16))
+        let taking = steps.values().map(Vec::len).sum::<usize>();
+        self.spend(cloning + taking + upstream.len() + steps.len() * (SOLVE_WORK + upstream.len() / 16))
             .then_some(steps)
     }
 
     fn spend(&mut self, work: usize) -> bool {
         self.work = self.work.saturating_add(work);
-        self.work <= MOST_WORK
+        self.work <= self.budget() && self.has_room_for(0)
+    }
+
+    fn budget(&self) -> usize {
+        self.op_count.saturating_mul(BUDGET_PER_OP).saturating_add(LEAST_BUDGET)
+    }
+
+    fn has_room_for(&mut self, notes: usize) -> bool {
+        self.note_count = self.note_count.saturating_add(notes);
+        self.note_count <= MOST_NOTES
     }
 }
 

@@ -53,7 +53,7 @@ impl Fates {
     pub fn note(&mut self, rewind: &mut Rewind, row: &Replaced) {
         self.roles.entry(row.change).or_insert(row.role);
         // What a thaw writes is nobody's choice.
-        for (shape, ..) in row.writes.iter().filter(|it| !row.only_thaws && !it.1.is_hidden()) {
+        for (shape, ..) in row.writes.iter().filter(|it| !row.only_thaws() && !it.1.is_hidden()) {
             self.writes.entry(*shape).or_insert(row.edit);
         }
         let mut end = |thing, of| self.ends.entry(thing).or_default().push(End { of, by: row.change });

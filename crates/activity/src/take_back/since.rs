@@ -156,7 +156,7 @@ impl<'a> Since<'a> {
             later.takes_back = Some(ChangeId(change));
         }
         // What a thaw writes is nobody's choice.
-        if self.watched.is_empty() || row.only_thaws {
+        if self.watched.is_empty() || row.only_thaws() {
             return rewind.pass(step.clone());
         }
         let summed = self.behind_sums(rewind.layout_mut(), row);
@@ -206,7 +206,7 @@ impl<'a> Since<'a> {
             && let Some(step) = rewind.next_step_since(time_us)?
         {
             let is_awaited = self.trail.awaits(ChangeId::of(&step));
-            if step.row.only_thaws {
+            if step.row.only_thaws() {
                 rewind.pass(step);
                 continue;
             }

@@ -184,9 +184,7 @@ fn so_do_two_offline_ties() {
     assert_eq!(changes.map(|it| yard.distance(it, "B")), [30, 5], "one is named for all of it");
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "one is named for all of it")]
 fn so_do_any_number_of_offline_edits() {
     let mut yard = two_boxes();
     let mut laptop = yard.live.clone();
@@ -202,6 +200,40 @@ fn so_do_any_number_of_offline_edits() {
     let changes = yard.ask(|past| past.list(&question)).unwrap().changes;
     let shifts = changes.iter().filter(|it| it.id == last).flat_map(|it| &it.shifts);
     assert_eq!(Vec::from_iter(shifts.map(|it| it.distance)), [1_000], "one is named for all of it");
+}
+
+/// Each of 300 removals has 300 gestures behind it, which is past the bound. Only one is behind the last removal.
+#[test]
+fn a_move_that_is_not_divided_says_so_unless_one_change_made_it() {
+    let mut yard = with_row("B.x", 300);
+    yard.play(1, r#"{"op":"create","shape":"P","kind":"box"}"#);
+    yard.play(1, r#"{"op":"create","shape":"Q","kind":"box"}"#);
+    yard.play(1, r#"{"op":"define","constraint":"q","eq":"Q.x = P.x"}"#);
+    let mut laptop = yard.live.clone();
+    let values = [("P.x", 7)].into_iter().chain((1..=300).map(|mm| ("A.x", mm)));
+    let edits = Vec::from_iter(values.map(|(attribute, mm)| {
+        let set = Request::Set { values: vec![(attribute.into(), Value::Number(mm * 1_000))] };
+        laptop.author(Writer::from_random(9), yard.tick(), &set).unwrap().edit
+    }));
+    for tie in (1..=300).rev().map(|at| format!("s{at}")).chain(["q".into()]) {
+        yard.play(1, &format!(r#"{{"op":"remove","constraint":"{tie}"}}"#));
+    }
+    edits.into_iter().for_each(|edit| yard.take(edit));
+    yard.cut();
+    let mut newest = |shape: &str| {
+        let question = Question { shape: Some(shape.into()), ..Question::newest(1) };
+        yard.ask(|past| past.list(&question)).unwrap().changes.remove(0)
+    };
+    let [undivided, divided, alone] = ["S1", "S300", "Q"].map(&mut newest);
+    let distances = [&undivided, &divided, &alone].map(|it| it.shifts[0].distance);
+    assert_eq!(distances, [300_000, 1_000, 7_000]);
+    assert_eq!([undivided.summary.is_joint, alone.summary.is_joint], [true, false]);
+    assert!(
+        undivided.summary.words(Role::Do).ends_with(", together with other changes that arrived with it")
+    );
+    let plan =
+        yard.ask(|past| past.take_back(undivided.id)).unwrap().plan(&yard.live, None, |_| String::new());
+    assert!(format!("{:?}", plan.questions).contains("S1.x"), "{:?}", plan.questions);
 }
 
 #[test]

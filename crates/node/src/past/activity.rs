@@ -63,6 +63,7 @@ fn describe(
         .field("removed", &summary.removed)
         .field("subjects", &summary.subjects)
         .raw("freezes", &array(freezes))
+        .optional("joint", summary.is_joint.then_some(true))
         .optional("provisional", summary.is_provisional.then_some(true))
 }
 

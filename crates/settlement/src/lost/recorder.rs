@@ -184,12 +184,12 @@ impl Recorder {
         is_overdue: bool,
         written: impl Fn(loft_solver::Attr) -> (i64, Priority),
     ) {
+        let row = self.gestures.row(layout, edit, is_overdue, self.cut.is_at_level_6(), written);
         if is_overdue && !self.cut.is_at_level_6() {
-            self.cut.causes.note(layout, edit);
+            let change = self.gestures.change_of_overdue(edit.priority()).filter(|_| self.divides_keeps());
+            self.cut.causes.note(layout, edit, change);
         }
-        let Some(row) = self.gestures.row(layout, edit, is_overdue, self.cut.is_at_level_6(), written) else {
-            return;
-        };
+        let Some(row) = row else { return };
         if !self.cut.is_at_level_6() {
             self.gestures.note_ties(edit, &row);
         }

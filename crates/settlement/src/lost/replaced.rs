@@ -16,6 +16,7 @@ use loft_solver::Attr;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
+use super::causes::Cause;
 use super::retied::Retied;
 use crate::notes::{self, Kept, Place};
 
@@ -54,8 +55,16 @@ pub struct Replaced {
     pub freezes: bool,
     /// The freezes that it ended.
     pub thawed: Vec<(Id, Arc<Freeze>)>,
-    /// Whether it did nothing else, and was not overdue. Then it has moved nothing, however much it wrote.
-    pub only_thaws: bool,
+    nature: Nature,
+}
+
+/// The first two are stored as a `bool` is, which level 7 has in this place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Nature {
+    Plain,
+    OnlyThaws,
+    /// It needs level 8.
+    Joint,
 }
 
 /// What was behind a curtain as that was raised.
@@ -228,9 +237,10 @@ impl Gestures {
                     | Op::HadRulings(_)
             )
         };
-        row.only_thaws = !row.thawed.is_empty()
+        let only_thaws = !row.thawed.is_empty()
             && !is_overdue
             && edit.ops.iter().all(|op| matches!(op, Op::Thaw(_)) || is_remark(op));
+        row.nature = if only_thaws { Nature::OnlyThaws } else { Nature::Plain };
         let replaces_nothing =
             row.writes.is_empty() && row.keeps.is_empty() && row.thawed.is_empty() && ended.is_empty();
         (has_turned || row.made.is_some() || !replaces_nothing).then_some(row)
@@ -239,11 +249,11 @@ impl Gestures {
     /// The rows for the keeps that a cut's overdue edits and undos have changed, before the layout has those. A keep is put
     /// down to the overdue edit that it ranks at, or that carried the one which it replaces, or that is its removal, or else
     /// to its entry in `causes`. Failing all those, it goes to the last one up to its removal.
-    pub fn rows_for_keeps(
+    pub(super) fn rows_for_keeps(
         &self,
         layout: &Layout,
         keeps: &BTreeMap<Place, Kept>,
-        causes: &FxHashMap<Place, Priority>,
+        causes: &FxHashMap<Place, Cause>,
         is_at_level_6: bool,
     ) -> Vec<Replaced> {
         let (overdue, mut rows) = (&self.overdue, BTreeMap::new());
@@ -254,15 +264,23 @@ impl Gestures {
             let cause =
                 [rank.wish].into_iter().chain(carrier).find_map(|it| overdue.get_key_value(&it.with_part(0)));
             let upstream = causes.get(place).filter(|_| !overdue.contains_key(&rank.lift.with_part(0)));
-            let cause = cause.or_else(|| overdue.get_key_value(upstream?));
+            let cause = cause.or_else(|| overdue.get_key_value(&upstream?.edit));
             let cause = self.undos.get_key_value(&rank.wish.with_part(0)).or(cause);
             let cause = cause.or(overdue.range(..=rank.lift).next_back()).or(overdue.last_key_value());
             let Some((&edit, &(change, role))) = cause else { continue };
             let slot = layout.raw().attr_of(*shape, field).and_then(|attr| layout.raw().slot(attr));
-            let row = rows.entry(edit).or_insert_with(|| Replaced::nothing(change, edit, role));
+            let is_joint = upstream.is_some_and(|it| it.changes.iter().any(|&other| other != change));
+            let nature = if is_joint { Nature::Joint } else { Nature::Plain };
+            let new = || Replaced { nature, ..Replaced::nothing(change, edit, role) };
+            let row = rows.entry((edit, is_joint)).or_insert_with(new);
             row.keeps.push((*shape, field.clone(), slot));
         }
         rows.into_values().collect()
+    }
+
+    /// The change of one of the cut's overdue edits.
+    pub fn change_of_overdue(&self, edit: Priority) -> Option<Priority> {
+        self.overdue.get(&edit).map(|it| it.0)
     }
 
     /// An empty row for one of the cut's overdue edits.
@@ -322,7 +340,7 @@ impl Replaced {
             intent,
             freezes,
             thawed,
-            only_thaws: false,
+            nature: Nature::Plain,
         }
     }
 
@@ -331,6 +349,16 @@ impl Replaced {
         let mut row = Self::nothing(constraint.with_part(0), constraint, Role::Do);
         row.end_tie(layout, constraint, &mut FxHashSet::default());
         row
+    }
+
+    /// Whether it ended freezes and did nothing else, and was not overdue. Then it has moved nothing, however much it wrote.
+    pub fn only_thaws(&self) -> bool {
+        self.nature == Nature::OnlyThaws
+    }
+
+    /// Whether other gestures of its cut are behind the keeps that it corrects, and their shares were not told apart.
+    pub fn is_joint(&self) -> bool {
+        self.nature == Nature::Joint
     }
 
     /// Identities, the newest first, among which are those of all that it made.
