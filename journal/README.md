@@ -22,6 +22,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Loops through accepted links](loops-through-accepted-links.md)
 - [Bounding rejections](bounding-rejections.md)
 - [Checks that cost an edit nothing](checks-that-cost-an-edit-nothing.md)
+- [Relations that look like loops, and bounds](relations-that-look-like-loops.md)
 - [Freezes](freezes.md)
 - [Posts, which carry comments and branches](posts.md)
 - [Turning and mirroring](turning.md)

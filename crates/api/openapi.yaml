@@ -1643,6 +1643,7 @@ components:
             eq: { type: string, examples: [B.x = A.right + 50] }
             adjust: { type: [array, "null"], items: { type: string }, description: "What it may compute, follower first." }
             computes: { type: [string, "null"], description: Its follower. }
+            restate: { type: [boolean, "null"], description: "Enforce it in another form, if it would close a loop." }
           additionalProperties: false
         - title: Remove
           type: object
@@ -1713,6 +1714,13 @@ components:
           required: [op]
           properties:
             op: { const: shift }
+          additionalProperties: false
+        - title: Verbatim
+          type: object
+          description: Says that the rest of its batch lists all that it does to restated equations and bounds.
+          required: [op]
+          properties:
+            op: { const: verbatim }
           additionalProperties: false
         - title: Incidental
           type: object

@@ -102,11 +102,11 @@ scenario(
 scenario("a clearance and a redundant equation become checks", { layout: aligned }, async ({ ann, bob }) => {
   await ann.press("=");
   await ann.page.keyboard.type("B.x >= A.right + 600");
-  await ann.says("equation-preview", /A check is watched/);
-  await ann.press("Enter");
+  await ann.says("equation-preview", /Shift\+Enter only checks it/);
+  await ann.press("Shift+Enter");
   await ann.wasTold(/Added as a check/);
   await counts(bob, 1);
-  await ann.define("A.top = B.top");
+  await ann.define("A.top := B.top");
   await ann.the("problem-check").click();
   await bob.select("A");
   await bob.says("check", /B.x >= A.right \+ 600\s*Broken\s+By 330 mm\s+A.top = B.top\s+It holds/);
@@ -122,7 +122,7 @@ scenario("a release needs each problem accepted by name", { layout: faulty }, as
   await ann.says("release-problem", /check:gangway[\s\S]*negative:C.w/);
   await ann.the("release-accept").first().check();
   await bob.select("A");
-  await bob.define("A.w >= 100");
+  await bob.check("A.w >= 100");
   await counts(bob, 3);
   await bob.sync();
   await ann.enter("release-name", "rev-A");
@@ -133,7 +133,7 @@ scenario("a release needs each problem accepted by name", { layout: faulty }, as
   await ann.the("release-accepted").click();
   await ann.says("release-accepted", /3 accepted problems[\s\S]*check:gangway/);
 
-  await bob.define("A.h >= 1");
+  await bob.check("A.h >= 1");
   await bob.sync();
   await ann.the("release-compare").click();
   await ann.says("check-differences", /^1 check added$/);

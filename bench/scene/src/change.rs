@@ -51,7 +51,7 @@ pub fn changes(request: &Request, layout: &Layout) -> Vec<Change> {
             });
             moved.collect()
         }
-        Request::Define { constraint, eq, adjust, .. } => {
+        Request::Define { constraint, eq, adjust, .. } | Request::Restate { constraint, eq, adjust, .. } => {
             let record = adjust.iter().flatten().fold(eq.clone(), |record, name| record + ";" + name);
             vec![Change::Define { constraint: constraint.clone(), record }]
         }
@@ -67,6 +67,7 @@ pub fn changes(request: &Request, layout: &Layout) -> Vec<Change> {
         | Request::Incidental
         | Request::Shift
         | Request::Loosen
+        | Request::Verbatim
         | Request::TakeBack { .. }
         | Request::Freeze { .. }
         | Request::Thaw { .. }

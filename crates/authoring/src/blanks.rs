@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use loft_layout::{Layout, Request, Value, Writer, attributes_in};
+use loft_layout::{Attr, Layout, Request, Value, Writer, attributes_in};
 
 use crate::Authoring;
 
@@ -20,6 +20,14 @@ pub(crate) fn among_blanks(layout: &Layout, definition: &Request) -> Option<Layo
     let mut alone = Layout::new();
     alone.author(Writer::from_random(1), 1, &Request::Batch(requests.collect::<Option<_>>()?)).ok()?;
     Some(alone)
+}
+
+/// The attributes that a definition names, with the adjustable ones first, and how many those are.
+pub(crate) fn terms_of(layout: &Layout, definition: &Request) -> Option<(Vec<Attr>, usize)> {
+    let alone = among_blanks(layout, definition)?;
+    let defined = alone.constraints().next()?;
+    let attrs = defined.terms().map(|term| Some(layout.attribute(&term.name())?.attr()));
+    Some((attrs.collect::<Option<_>>()?, defined.adjustable()))
 }
 
 /// If an equation is a slope, the positions of its rise, with the follower first.

@@ -37,6 +37,10 @@ impl Branch<'_> {
         let granted = Granted::by(self, &stack.steps, &stack.gone);
         let aims = &stack.displaced(live, |cause| granted.is_news(cause));
         let mut trial = stack.trial;
+        // What is published is what was seen.
+        if live.has_relations() || trial.layout.has_relations() {
+            trial.requests.insert(0, Request::Verbatim);
+        }
         trial.questions.extend(losses.into_iter().chain(self.awaited()));
         let base = Base { aims, kept: &[], may_ripple: true, work_since: &|it| granted.work_since(it) };
         let (mut plan, after) = judge(&base, live, trial);

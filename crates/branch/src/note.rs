@@ -35,7 +35,9 @@ impl<'a> Asked<'a> {
         match request {
             Request::Batch(items) => items.iter().try_for_each(|it| self.add(it))?,
             Request::Create { .. } => self.push(Kind::Create, request),
-            Request::Define { .. } | Request::Check { .. } => self.push(Kind::Tie, request),
+            Request::Define { .. } | Request::Restate { .. } | Request::Check { .. } => {
+                self.push(Kind::Tie, request)
+            }
             Request::Remove { .. } | Request::Uncheck { .. } => self.push(Kind::Untie, request),
             Request::Delete { .. } => self.push(Kind::Delete, request),
             Request::Set { .. } | Request::Move { .. } | Request::Place { .. } => {
@@ -45,6 +47,7 @@ impl<'a> Asked<'a> {
             Request::Gesture(gesture) => self.gesture = Some(*gesture),
             Request::Shift
             | Request::Loosen
+            | Request::Verbatim
             | Request::RecordOrder { .. }
             | Request::Incidental
             | Request::Close { .. } => {}

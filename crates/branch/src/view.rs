@@ -161,7 +161,13 @@ impl View {
         self.branch(live).check_changeable()?;
         let (mut asked, writer) = (Asked::default(), self.writer());
         asked.add(request)?;
-        self.stack.trial.layout.rehearse(writer, 0, request)?;
+        let spelled;
+        if loft_authoring::may_imply_more(self.layout(), request) {
+            (spelled, asked) = (self.stack.trial.layout.spell_out(writer, request)?, Asked::default());
+            asked.add(&spelled)?;
+        } else {
+            self.stack.trial.layout.rehearse(writer, 0, request)?;
+        }
         asked.runs.iter().flat_map(|it| &it.1).try_for_each(|it| check_unfrozen(self.layout(), it))?;
         let live = Sighted { layout: live, sight };
         let mut step = self.take_open_step(live, now_us);

@@ -43,7 +43,9 @@ fn visit_ids(request: &Request, visit: &mut impl FnMut(Thing, &str)) {
         Request::Move { shapes, .. } | Request::Freeze { shapes, .. } => {
             shapes.iter().for_each(|shape| visit(Thing::Shape, shape))
         }
-        Request::Define { eq: text, .. } | Request::Check { rule: text, .. } => {
+        Request::Define { eq: text, .. }
+        | Request::Restate { eq: text, .. }
+        | Request::Check { rule: text, .. } => {
             attributes_in(text).iter().flatten().for_each(|it| visit(Thing::Shape, &it.0))
         }
         Request::Delete { shape } => visit(Thing::Shape, shape),
@@ -60,7 +62,9 @@ fn with_ids(request: &Request, rename: &impl Fn(Thing, &str) -> String) -> Reque
         Request::Move { shapes, dx, dy } => {
             Request::Move { shapes: shapes.iter().map(|it| shape_id(it)).collect(), dx: *dx, dy: *dy }
         }
-        Request::Set { .. } | Request::Define { .. } | Request::Check { .. } => request.with_shapes(shape_id),
+        Request::Set { .. } | Request::Define { .. } | Request::Restate { .. } | Request::Check { .. } => {
+            request.with_shapes(shape_id)
+        }
         Request::Freeze { sign, shapes } => {
             Request::Freeze { sign: sign.clone(), shapes: shapes.iter().map(|it| shape_id(it)).collect() }
         }

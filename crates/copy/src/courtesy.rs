@@ -12,6 +12,12 @@ impl LocalCopy {
         self.shown_to_rehearse().foresee(writer, request, look)
     }
 
+    /// A request with all that it implies [spelled out](loft_authoring::Authoring::spell_out). It changes nothing.
+    pub fn spell_out(&mut self, request: &Request) -> Result<Request, Refusal> {
+        let writer = self.writer;
+        self.shown_to_rehearse().spell_out(writer, request)
+    }
+
     /// The edit that would [bring some work back](Layout::restore) now.
     pub fn restore(&mut self, pieces: &[loft_layout::Piece]) -> loft_authoring::Restoration {
         let writer = self.writer;

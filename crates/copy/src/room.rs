@@ -48,7 +48,7 @@ impl LocalCopy {
 
 fn count_definitions(request: &Request) -> usize {
     match request {
-        Request::Define { .. } => 1,
+        Request::Define { .. } | Request::Restate { .. } => 1,
         Request::Batch(requests) => requests.iter().map(count_definitions).sum(),
         _ => 0,
     }

@@ -92,7 +92,11 @@ impl Difference {
         let (layout, mut fitter) = (&trial.layout, Refitter::new(&trial.layout));
         let mut ties = BTreeSet::new();
         let coming = std::cell::LazyCell::new(|| FxHashSet::from_iter(self.tie.iter().map(gist_of)));
-        for tie in &self.untie {
+        let id_of = |tie: &Piece| tie.request().stated().map(|it| it.0.to_owned());
+        let returning = std::cell::LazyCell::new(|| {
+            FxHashSet::from_iter(self.tie.iter().map(|it| (id_of(it), gist_of(it))))
+        });
+        for tie in self.untie.iter().filter(|it| !returning.contains(&(id_of(it), gist_of(it)))) {
             let Some(id) = find_same(&mut fitter, layout, tie) else {
                 let other =
                     pieces_of(layout, fitter.find_tie(tie)).into_values().map(|it| gist_of(&it)).next();

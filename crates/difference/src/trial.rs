@@ -40,7 +40,9 @@ impl Trial {
 
     /// Makes all of some requests, or none.
     pub(crate) fn make_whole(&mut self, requests: Vec<Request>) -> Result<(), Refusal> {
-        self.layout.author(self.writer, self.time_us, &Request::Batch(requests.clone()))?;
+        // The parts to come may see to what this one would imply.
+        let part = Request::Batch([&[Request::Verbatim], &requests[..]].concat());
+        self.layout.author(self.writer, self.time_us, &part)?;
         self.requests.extend(requests);
         Ok(())
     }

@@ -2,16 +2,16 @@
 
 use std::collections::BTreeMap;
 
-use loft_layout::raw::Statement;
+use loft_authoring::{enforcer_of, relating, wanted_by};
 use loft_layout::{
-    AttributeView, ConstraintView, Field, Layout, Request, ShapeView, Value, attribute_name, attributes_in,
-    rename_shapes, shift_equation, split_attribute,
+    AsTyped, AttributeView, CheckView, ConstraintView, Field, Layout, Request, ShapeView, Value,
+    attribute_name, attributes_in, rename_shapes, shift_equation, split_attribute,
 };
 use loft_piping::{FACING, MOUNTS, ShapePiping};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::bulk::MAX_HANDLED;
-use crate::explain::Problem;
+use crate::explain::{Problem, describe};
 use crate::figure::{Symbol, axis_of};
 use crate::geometry::{AXES, Point, Rect};
 use crate::gesture::offset_of;
@@ -50,6 +50,12 @@ pub(crate) fn is_attachment(constraint: &ConstraintView, output: AttributeView) 
         && (offset_of(output).is_some() || Symbol::of(output.shape().kind()).is_fitting())
 }
 
+/// What makes a check again. A bound is stated afresh, so that the copy gets a formula of its own.
+fn restating(check: &CheckView) -> Request {
+    let is_bound = enforcer_of(check).is_some_and(|it| wanted_by(&it).is_some());
+    check.kept().filter(|_| is_bound).map_or_else(|| check.request(), |it| relating(&it, &check.name()))
+}
+
 impl Editor {
     /// Names the formulas and locks that a copy of the selection lacks.
     pub(crate) fn left_out(&self, layout: &Layout) -> Option<String> {
@@ -64,7 +70,8 @@ impl Editor {
         let shapes = self.selection.shapes(layout);
         let left = shapes.iter().flat_map(|shape| shape.constraints()).filter(is_left);
         let left = BTreeMap::from_iter(left.map(|it| (it.id(), it)));
-        let named = Vec::from_iter(left.values().take(MOST_NAMED).map(|it| format!("“{:.80}”", it.eq())));
+        let named =
+            Vec::from_iter(left.values().take(MOST_NAMED).map(|it| format!("“{:.80}”", describe(it).eq)));
         let rest = left.len() - named.len();
         let rest = if rest > 0 { format!(" and {}", count(rest, "other constraint")) } else { String::new() };
         (!named.is_empty())
@@ -75,11 +82,13 @@ impl Editor {
     /// constraint that is waiting, which would move the copy.
     pub(crate) fn clip(&self, layout: &Layout) -> Request {
         let shapes = self.selection.shapes(layout);
-        let mut constraints = BTreeMap::new();
+        let (mut constraints, mut wanted) = (BTreeMap::new(), FxHashSet::default());
         let is_copied = |shape: ShapeView| self.selection.contains(shape.slot());
         for constraint in shapes.iter().flat_map(|shape| shape.constraints()) {
             let inside = constraint.terms().all(|term| self.selection.contains(term.shape().slot()));
-            if inside
+            if let Some(attribute) = wanted_by(&constraint) {
+                wanted.insert(attribute.name());
+            } else if inside
                 && !is_lock(&constraint)
                 && (constraint.output().is_some() || constraint.awaits_mending())
             {
@@ -92,9 +101,9 @@ impl Editor {
         let mut checks = BTreeMap::new();
         for check in shapes.iter().flat_map(|shape| shape.checks()) {
             if check.shapes().all(|shape| self.selection.contains(shape.slot())) {
-                checks.entry(check.id()).or_insert_with(|| check.request());
+                checks.entry(check.id()).or_insert_with(|| restating(&check));
             } else if is_about_a_copy(&check, is_copied) {
-                checks.entry(check.id()).or_insert_with(|| lasting(layout, check.request(), is_copied));
+                checks.entry(check.id()).or_insert_with(|| lasting(layout, restating(&check), is_copied));
             }
         }
         let requests = shapes.into_iter().map(|shape| {
@@ -105,7 +114,7 @@ impl Editor {
             if let Request::Create { values, .. } = &mut request {
                 values.retain(|(field, value)| match value {
                     Value::Text(host) if MOUNTS.contains(&&**field) => is_kept(host),
-                    _ => true,
+                    _ => wanted.is_empty() || !wanted.contains(&attribute_name(&shape.name(), field)),
                 });
                 let guessed = shape.facing().filter(|_| shape.stated_facing().is_none());
                 if let Some((_, facing)) = guessed.and_then(|facing| facing::writing(shape, facing)) {
@@ -201,6 +210,8 @@ impl Editor {
     pub(crate) fn copy_of(&mut self, host: &mut impl Host, clip: &Request, shift: Point) -> Duplicate {
         let layout = host.layout();
         let (mut renamed, mut names, mut requests) = (FxHashMap::default(), Vec::new(), Vec::new());
+        // A relation's check has the id of its constraint.
+        let mut ids = FxHashMap::default();
         for item in items(clip) {
             match item {
                 Request::Create { shape, kind, values } => {
@@ -216,17 +227,23 @@ impl Editor {
                     renamed.insert(shape.as_str(), name.clone());
                     names.push(name);
                 }
-                Request::Define { eq, adjust, computes, .. } => {
+                Request::Define { constraint: old, eq, adjust, computes }
+                | Request::Restate { constraint: old, eq, adjust, computes } => {
                     let rename = |text: &String| in_copy(layout, text, &renamed);
                     let Some(eq) = rename(eq) else { continue };
                     let adjust = adjust.as_ref().map(|list| list.iter().filter_map(rename).collect());
                     let (constraint, computes) =
                         (self.names.fresh(layout, "c"), computes.as_ref().and_then(rename));
-                    requests.push(Request::Define { constraint, eq, adjust, computes });
+                    ids.insert(old, constraint.clone());
+                    requests.push(match item {
+                        Request::Restate { .. } => Request::Restate { constraint, eq, adjust, computes },
+                        _ => Request::Define { constraint, eq, adjust, computes },
+                    });
                 }
-                Request::Check { rule, .. } => {
+                Request::Check { check, rule } => {
                     let Some(rule) = in_copy(layout, rule, &renamed) else { continue };
-                    requests.push(Request::Check { check: self.names.fresh(layout, "k"), rule });
+                    let check = ids.remove(check).unwrap_or_else(|| self.names.fresh(layout, "k"));
+                    requests.push(Request::Check { check, rule });
                 }
                 _ => {}
             }
@@ -247,7 +264,10 @@ impl Editor {
         let changes = readout_changes(host, &requests);
         for request in requests.iter_mut().filter(|it| readout_of(it).is_none()) {
             let places = places_a_shape(request);
-            if let Request::Define { eq: text, .. } | Request::Check { rule: text, .. } = request {
+            if let Request::Define { eq: text, .. }
+            | Request::Restate { eq: text, .. }
+            | Request::Check { rule: text, .. } = request
+            {
                 *text = shifted(text, shift, &changes, places, &copied);
             }
         }
@@ -322,7 +342,11 @@ fn readout_changes(host: &mut impl Host, requests: &[Request]) -> FxHashMap<Stri
 
 /// Whether a request defines a constraint that may compute a position.
 fn places_a_shape(request: &Request) -> bool {
-    let Request::Define { eq, adjust, computes, .. } = request else { return false };
+    let (Request::Define { eq, adjust, computes, .. } | Request::Restate { eq, adjust, computes, .. }) =
+        request
+    else {
+        return false;
+    };
     let named = |text: &String| attributes_in(text).unwrap_or_default().into_iter();
     let follower = named(computes.as_ref().unwrap_or(eq)).take(usize::from(adjust.is_none()));
     follower.chain(adjust.iter().flatten().flat_map(named)).any(|(_, field)| axis_of(&field).is_some())
@@ -344,7 +368,7 @@ fn shifted(
     let named = attributes_in(text).unwrap_or_default();
     let moved = named.iter().filter(|(shape, field)| axis_of(field).is_some() || change(shape, field) != 0);
     let is_limit = moved.count() == 1 || named.iter().any(|(shape, _)| !copied.contains(&**shape));
-    let is_bound = || Statement::new(text).is_ok_and(|it| it.is_inequality());
+    let is_bound = || AsTyped::inequality(text).is_some();
     let stays = is_limit && (!places || is_bound());
     shift_equation(text, shift.0, change).filter(|_| !stays).unwrap_or_else(|| text.into())
 }

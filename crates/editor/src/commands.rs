@@ -2,7 +2,7 @@
 
 use loft_authoring::free_id;
 use loft_layout::{
-    ConstraintView, Field, LENGTH, Layout, Request, ShapeView, Value, attribute_name, attributes_in,
+    AsTyped, ConstraintView, Field, LENGTH, Layout, Request, ShapeView, Value, attribute_name, attributes_in,
     format_mm,
 };
 use loft_piping::LayoutPiping;
@@ -212,10 +212,21 @@ impl Editor {
 
     pub(crate) fn define(&mut self, host: &mut impl Host, eq: &str) -> bool {
         let ties = parse_equation(eq).map(|eq| typed_ties(host, eq));
+        let is_alone = ties.as_ref().is_ok_and(|it| it.len() == 1);
         let request = ties.map(|ties| self.define_all(host.layout(), ties));
         self.focus.show_moving(&[]);
-        self.commit_parsed(host, "Add constraint", request)
-            || (self.trouble.problem.as_ref().is_some_and(Problem::is_inequality) && self.watch(host))
+        let ties = host.layout().constraint_count();
+        let added = self.commit_parsed(host, "Add constraint", request);
+        if added
+            && host.layout().constraint_count() == ties
+            && AsTyped::inequality(eq).is_none()
+            && self.trouble.remark.is_none()
+            && is_alone
+        {
+            self.trouble.remark =
+                Some("Other constraints see to that already. It is listed as a problem if they stop.".into());
+        }
+        added || (self.trouble.problem.as_ref().is_some_and(Problem::is_inequality) && self.watch(host))
     }
 
     /// Replaces a constraint with one that has the same id and follower, and another gap. If that id passes to a

@@ -39,6 +39,9 @@ pub trait Host {
     /// The same, and shows the layout as the edit would leave it.
     fn foresee(&mut self, request: &Request, look: &mut dyn FnMut(&Layout)) -> Result<(), Refusal>;
 
+    /// A request with all that it implies [spelled out](Authoring::spell_out). It changes nothing.
+    fn spell_out(&mut self, request: &Request) -> Result<Request, Refusal>;
+
     /// How many more definitions it would take now.
     fn room_for_definitions(&self) -> usize;
 
@@ -128,6 +131,10 @@ impl Host for Solo {
 
     fn foresee(&mut self, request: &Request, look: &mut dyn FnMut(&Layout)) -> Result<(), Refusal> {
         self.layout.foresee(self.writer, request, look)
+    }
+
+    fn spell_out(&mut self, request: &Request) -> Result<Request, Refusal> {
+        self.layout.spell_out(self.writer, request)
     }
 
     fn room_for_definitions(&self) -> usize {

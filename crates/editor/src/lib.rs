@@ -43,6 +43,7 @@ mod plans;
 pub mod pose;
 pub mod print;
 mod recipes;
+mod relations;
 mod repeat;
 mod rules;
 mod scene;
@@ -57,9 +58,12 @@ mod ties;
 mod turn;
 pub mod typed;
 
+use std::borrow::Cow;
+
 use loft_layout::{Id, Refusal, Request, Role, Sight, Writer};
 
 use self::history::Step;
+use self::relations::spelled_out;
 
 pub use call::Call;
 pub use geometry::Camera;
@@ -166,6 +170,8 @@ impl Editor {
         request: &Request,
         notes: Option<Step>,
     ) -> Result<(), Refusal> {
+        let spelled = if notes.is_some() { Cow::Borrowed(request) } else { spelled_out(host, request)? };
+        let request = &*spelled;
         let guesses = facing::writing_down_guesses(host.layout(), request);
         let guesses = guesses.filter(|_| host.rehearse(request).is_ok());
         guesses.iter().for_each(|guesses| self.edit_for_good(host, guesses));
@@ -192,7 +198,9 @@ impl Editor {
         self.removals.note(host.layout(), request);
         let notes = notes.unwrap_or_else(|| Step::before(host.layout(), request));
         let before = self.history.before(host.layout(), request, notes, &self.writers);
-        let is_frame = self.drag.is_some() && matches!(request, Request::Set { .. });
+        let is_frame = self.drag.is_some()
+            && (matches!(request, Request::Set { .. })
+                || matches!(items(request), [Request::Verbatim, Request::Set { .. }]));
         let meant = if is_frame { request.clone().into_shift() } else { request.clone() };
         let writer = host.edit_from(&meant.in_gesture(self.history.gesture(role)), sight.as_ref())?;
         self.note_writer(writer);
@@ -246,6 +254,12 @@ impl Editor {
         handled: Option<Id>,
     ) -> bool {
         self.end_drag();
+        let spelled = spelled_out(host, request);
+        let Ok(request) = spelled.as_deref() else {
+            self.attempt(host, request);
+            self.history.close(label);
+            return false;
+        };
         let (notes, lineups) =
             (Step::before(host.layout(), request), order::Lineups::before(host.layout(), request));
         let done = self.has_room_for(host, request, &notes) && self.attempt_noted(host, request, Some(notes));

@@ -36,7 +36,9 @@ impl Named {
 /// The ids of the shapes in some requests' definitions and checks.
 fn tied_in(requests: &[Request]) -> impl Iterator<Item = String> {
     let texts = requests.iter().filter_map(|item| match item {
-        Request::Define { eq: text, .. } | Request::Check { rule: text, .. } => Some(text),
+        Request::Define { eq: text, .. }
+        | Request::Restate { eq: text, .. }
+        | Request::Check { rule: text, .. } => Some(text),
         _ => None,
     });
     texts.flat_map(|text| attributes_in(text).unwrap_or_default()).map(|(name, _)| name)

@@ -1,10 +1,11 @@
 //! What the panels show.
 
+use loft_authoring::{Levers, enforcer_of};
 use loft_layout::{AttributeView, LENGTH, Layout, ShapeView, Value, attribute_name, format_mm};
 use serde::Serialize;
 
 use crate::bulk::MAX_HANDLED;
-use crate::explain::{Described, Problem, Watched, Wrong, describe};
+use crate::explain::{Described, Problem, Watched, Wrong, describe, describe_relation};
 use crate::figure::{Figure, SYSTEM, Symbol, text};
 use crate::geometry::{AXES, Rect};
 use crate::gesture::{Translation, offset_of};
@@ -74,7 +75,7 @@ struct Attribute {
 enum State {
     /// It shows what was last written to it.
     Source,
-    /// A constraint computes it, and would turn round if it were written.
+    /// A constraint computes it, and would turn round if it were written, or let the write go through.
     Follows,
     /// It is one-way, and writing it changes its offset.
     Rides,
@@ -99,6 +100,7 @@ impl Attribute {
     fn of(attribute: AttributeView) -> Self {
         let state = match attribute.is_locked() {
             true if attribute.held_by().is_some() => State::Frozen,
+            true if Levers::new(attribute.shape().layout()).goes_through(attribute) => State::Follows,
             true if offset_of(attribute).is_some() => State::Rides,
             true => State::Locked,
             false if attribute.is_source() => State::Source,
@@ -129,9 +131,17 @@ pub struct Listed(Vec<Described>, usize);
 
 impl Listed {
     fn of(shape: ShapeView) -> Self {
-        let constraints = shape.constraints();
-        let count = constraints.len();
-        Self(constraints.take(MOST_CONSTRAINTS).map(|constraint| describe(&constraint)).collect(), count)
+        let relations = Vec::from_iter(shape.checks().filter_map(|check| Some((check, check.kept()?))));
+        let mut constraints = Vec::from_iter(shape.constraints());
+        if !relations.is_empty() {
+            let shown = Vec::from_iter(
+                relations.iter().take(MOST_CONSTRAINTS).filter_map(|it| Some(enforcer_of(&it.0)?.id())),
+            );
+            constraints.retain(|it| !shown.contains(&it.id()));
+        }
+        let count = constraints.len() + relations.len();
+        let relations = relations.iter().map(|(check, kept)| describe_relation(check, kept));
+        Self(relations.chain(constraints.iter().map(describe)).take(MOST_CONSTRAINTS).collect(), count)
     }
 
     /// Describes again those that have turned round or had their verdict.
@@ -139,7 +149,7 @@ impl Listed {
         let now: Vec<_> = layout.constraints_named(self.0.iter().map(|it| it.name.clone())).collect();
         for constraint in now {
             let name = constraint.name();
-            if let Some(old) = self.0.iter_mut().find(|it| it.name == name)
+            if let Some(old) = self.0.iter_mut().find(|it| it.name == name && it.check.is_none())
                 && (old.computes != constraint.computes() || old.pending != constraint.is_pending())
             {
                 *old = describe(&constraint);

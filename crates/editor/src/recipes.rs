@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::figure::{Figure, NEW_TEXT, Symbol, axis_of, end_field, number, term, text};
 use crate::geometry::{AXES, Axis, MM, Side};
 use crate::gesture::attachment;
+use crate::relations::reason_of;
 use crate::ties::{Tie, ride, trial_of};
 use crate::{Editor, Host, items};
 
@@ -29,6 +30,8 @@ pub enum Recipe {
     AlignMiddle,
     AlignBottom,
     SameSize,
+    EqualLength,
+    AtLeast,
     DistributeAcross,
     DistributeDown,
     AttachPipe,
@@ -52,7 +55,7 @@ pub struct Preview {
 }
 
 impl Recipe {
-    const ALL: [Self; 18] = [
+    const ALL: [Self; 20] = [
         Self::RightOf,
         Self::LeftOf,
         Self::Above,
@@ -64,6 +67,8 @@ impl Recipe {
         Self::AlignMiddle,
         Self::AlignBottom,
         Self::SameSize,
+        Self::EqualLength,
+        Self::AtLeast,
         Self::DistributeAcross,
         Self::DistributeDown,
         Self::AttachPipe,
@@ -101,6 +106,8 @@ impl Recipe {
             Self::AlignMiddle => align(shapes, Axis::Y, Side::Middle),
             Self::AlignBottom => align(shapes, Axis::Y, Side::High),
             Self::SameSize => same_size(shapes),
+            Self::EqualLength => equal_length(shapes),
+            Self::AtLeast => at_least(shapes, gap),
             Self::DistributeAcross => distribute(shapes, Axis::X),
             Self::DistributeDown => distribute(shapes, Axis::Y),
             Self::AttachPipe => pair(shapes, Symbol::Pipe)
@@ -174,7 +181,48 @@ fn same_size(shapes: &[Placed]) -> Vec<Tie> {
     shapes.iter().skip(1).flat_map(|shape| ties(shape.0)).collect()
 }
 
-/// Spaces centres evenly between the outermost two. It is one-way, since two-way ties among them would be cycles.
+/// Makes level and upright pipes as long as the first. Each gives way at the end that is further from that.
+fn equal_length(shapes: &[Placed]) -> Vec<Tie> {
+    let length = |placed @ (_, figure): &Placed| {
+        let axis = figure.heading().filter(|_| figure.symbol == Symbol::Pipe)?;
+        let [start, end] = ends(placed, axis)?;
+        let middle = shapes[0].1.bounds().centre();
+        let is_end_free = figure.to.distance(middle) >= figure.from.distance(middle);
+        let (free, other) = if is_end_free { (end, start) } else { (start, end) };
+        Some(match (figure.to[axis] > figure.from[axis]) == is_end_free {
+            true => format!("{free} - {other}"),
+            false => format!("-{free} + {other}"),
+        })
+    };
+    let lengths: Vec<_> = shapes.iter().map(length).collect::<Option<_>>().unwrap_or_default();
+    lengths.iter().skip(1).map(|own| Tie::relating(format!("{own} = {}", lengths[0]))).collect()
+}
+
+/// Keeps each shape clear of the first, on the side where it is now.
+fn at_least(shapes: &[Placed], gap: Option<i64>) -> Vec<Tie> {
+    let tie = |shape: &Placed| {
+        let clearance = |(axis, side): (Axis, Side)| {
+            let (facing, sign) = if side == Side::High { (Side::Low, 1) } else { (Side::High, -1) };
+            (
+                sign * (shape.1.bounds().at(axis, facing) - shapes[0].1.bounds().at(axis, side)),
+                axis,
+                side,
+                facing,
+            )
+        };
+        let ways = AXES.into_iter().flat_map(|axis| [(axis, Side::Low), (axis, Side::High)]);
+        let (now, axis, side, facing) = ways.map(clearance).max_by_key(|it| it.0)?;
+        let gap = format_mm(gap.unwrap_or(if now >= 0 { now } else { USUAL_GAP }));
+        let (own, other) = (side_term(shape, axis, facing), side_term(&shapes[0], axis, side));
+        Some(Tie::relating(match side {
+            Side::High => format!("{own} >= {other} + {gap}"),
+            _ => format!("{own} <= {other} - {gap}"),
+        }))
+    };
+    shapes.iter().skip(1).filter_map(tie).collect()
+}
+
+/// Spaces centres evenly between the outermost two. Each only reads those, and a drag of it goes through to one of them.
 fn distribute(shapes: &[Placed], axis: Axis) -> Vec<Tie> {
     let mut shapes = shapes.to_vec();
     shapes.sort_by_key(|shape| shape.1.bounds().centre()[axis]);
@@ -184,11 +232,16 @@ fn distribute(shapes: &[Placed], axis: Axis) -> Vec<Tie> {
         let centre = format!("{first} + ({last} - {first}) * {rank} / {}", inner.len() + 1);
         let Some([start, end]) = ends(placed, axis) else {
             let adjust = shape.attribute(figure.field(axis, Side::Middle)).map(|it| vec![it.name()]);
-            return vec![Tie { adjust, ..Tie::equal(side_term(placed, axis, Side::Middle), &centre, 0) }];
+            return vec![Tie {
+                adjust,
+                restate: true,
+                ..Tie::equal(side_term(placed, axis, Side::Middle), &centre, 0)
+            }];
         };
         let length = figure.to[axis] - figure.from[axis];
         let tie = |(own, gap): (String, i64)| Tie {
             adjust: Some(vec![own.clone()]),
+            restate: true,
             ..Tie::equal(own, &centre, gap)
         };
         [(start, -length / 2), (end, length - length / 2)].map(tie).into()
@@ -306,10 +359,11 @@ impl Editor {
                     .map(|it| it.0),
             );
         });
-        let refused = outcome.err().filter(|_| !ties.is_empty()).map(|it| match it.reason {
-            Reason::Malformed if it.rule.is_some() => "inequality",
-            reason => reason.as_str(),
-        });
+        let refused =
+            outcome.err().filter(|_| !ties.is_empty()).map(|it| match reason_of(host.layout(), &it) {
+                Reason::Malformed if it.rule.is_some() => "inequality",
+                reason => reason.as_str(),
+            });
         moving.sort_unstable();
         moving.dedup();
         self.focus.show_moving(&moving);

@@ -15,7 +15,7 @@ use crate::ties::Tie;
 /// An equation from the box. If it is a pipe's slope, what is on that pipe follows it, and the pipe need no longer be square.
 pub fn typed_ties(host: &mut impl Host, eq: String) -> Vec<Tie> {
     let layout = host.layout();
-    let Some((pipe, across)) = sloped_by(layout, &eq) else { return vec![Tie::stating(eq)] };
+    let Some((pipe, across)) = sloped_by(layout, &eq) else { return vec![Tie::relating(eq)] };
     let (pipe, guests) = (pipe.id(), Vec::from_iter(pipe.guests().iter().map(|it| it.end.shape().id())));
     let seats = Vec::from_iter(renewals(host, &guests).into_iter().flat_map(|it| it.1));
     let Some(pipe) = host.layout().shape_with(pipe) else { return vec![Tie::stating(eq)] };

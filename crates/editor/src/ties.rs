@@ -24,6 +24,8 @@ pub struct Tie {
     pub offset: Option<(String, i64)>,
     /// What is written with it, such as the mounts that say what it puts an end or a fitting on.
     pub values: Vec<(String, Value)>,
+    /// It may be enforced in another form.
+    pub restate: bool,
     /// It is only watched.
     pub is_check: bool,
     /// A check that says the same, and stands if the constraint is refused or rejected.
@@ -51,6 +53,11 @@ impl Tie {
     /// A constraint that adjusts what it does by default.
     pub fn stating(eq: String) -> Self {
         Self { eq, ..Self::default() }
+    }
+
+    /// One that is restated if it would close a loop, and that pushes if it is an inequality.
+    pub fn relating(eq: String) -> Self {
+        Self { eq, restate: true, ..Self::default() }
     }
 
     pub fn check(rule: String) -> Self {
@@ -125,13 +132,17 @@ fn batch_of(ties: &[Tie], mut name: impl FnMut(&'static str) -> String) -> Reque
     let values = Vec::from_iter(ties.iter().filter_map(|tie| Some((tie.clears.clone()?, Value::Absent))));
     requests.extend((!values.is_empty()).then_some(Request::Set { values }));
     let mut retired = FxHashSet::default();
-    for Tie { eq, adjust, is_check, watch, retires, .. } in ties.iter().cloned() {
+    for Tie { eq, adjust, restate, is_check, watch, retires, .. } in ties.iter().cloned() {
         let retires = retires.into_iter().filter(|check| retired.insert(check.clone()));
         requests.extend(retires.map(|check| Request::Uncheck { check }));
         let rule = if is_check {
             Some(eq)
         } else {
-            requests.push(Request::Define { constraint: name("c"), eq, adjust, computes: None });
+            let (constraint, computes) = (name("c"), None);
+            requests.push(match restate {
+                true => Request::Restate { constraint, eq, adjust, computes },
+                false => Request::Define { constraint, eq, adjust, computes },
+            });
             watch
         };
         requests.extend(rule.map(|rule| Request::Check { check: name("k"), rule }));

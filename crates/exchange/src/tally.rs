@@ -35,7 +35,7 @@ impl Tally {
                 self.has_rows |= kind == ROW_KIND;
                 self.cover((kind != ROW_KIND).then(|| area_of(kind, values)));
             }
-            Request::Define { .. } => self.constraints += 1,
+            Request::Define { .. } | Request::Restate { .. } => self.constraints += 1,
             Request::Check { .. } => self.checks += 1,
             _ => {}
         }

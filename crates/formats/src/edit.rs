@@ -61,6 +61,7 @@ fn read_nested(mut object: Object, depth: usize) -> Result<Request, FormatError>
             body: object.require("body", Object::take_str)?.into(),
         },
         "unpost" => Request::Unpost { name: object.require("name", Object::take_str)? },
+        "verbatim" => Request::Verbatim,
         "shift" => Request::Shift,
         "turn_on" => {
             Request::TurnOn(object.require("what", Object::take_str)?.parse().map_err(FormatError::new)?)
@@ -200,11 +201,12 @@ pub(crate) fn read_shape(mut object: Object) -> Result<Request, FormatError> {
 }
 
 pub(crate) fn read_constraint(mut object: Object) -> Result<Request, FormatError> {
-    let request = Request::Define {
-        constraint: object.require("constraint", Object::take_str)?,
-        eq: object.require("eq", Object::take_str)?,
-        adjust: object.take_strs("adjust")?,
-        computes: object.take_str("computes")?,
+    let (constraint, eq) =
+        (object.require("constraint", Object::take_str)?, object.require("eq", Object::take_str)?);
+    let (adjust, computes) = (object.take_strs("adjust")?, object.take_str("computes")?);
+    let request = match object.take_bool("restate")? {
+        Some(true) => Request::Restate { constraint, eq, adjust, computes },
+        _ => Request::Define { constraint, eq, adjust, computes },
     };
     object.finish()?;
     Ok(request)
@@ -234,11 +236,13 @@ pub fn edit_json(request: &Request) -> String {
             .field("shapes", shapes)
             .value("dx", &Value::Number(*dx))
             .value("dy", &Value::Number(*dy)),
-        Request::Define { constraint, eq, adjust, computes } => op("define")
+        Request::Define { constraint, eq, adjust, computes }
+        | Request::Restate { constraint, eq, adjust, computes } => op("define")
             .field("constraint", constraint)
             .field("eq", eq)
             .optional("adjust", adjust.as_ref())
-            .optional("computes", computes.as_ref()),
+            .optional("computes", computes.as_ref())
+            .optional("restate", matches!(request, Request::Restate { .. }).then_some(&true)),
         Request::Remove { constraint } => op("remove").field("constraint", constraint),
         Request::Check { check, rule } => op("check").field("check", check).field("rule", rule),
         Request::Uncheck { check } => op("remove").field("check", check),
@@ -255,6 +259,7 @@ pub fn edit_json(request: &Request) -> String {
         Request::Post { name, body } => op("post").field("name", name).field("body", &&**body),
         Request::Unpost { name } => op("unpost").field("name", name),
         Request::Shift => op("shift"),
+        Request::Verbatim => op("verbatim"),
         Request::Loosen => op("loosen"),
         Request::RecordOrder { .. } => op("record_order"),
         Request::TurnOn(reading) => op("turn_on").field("what", reading.as_str()),

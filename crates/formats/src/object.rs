@@ -59,6 +59,11 @@ impl<'a> Object<'a> {
         self.take(name, "a list of texts")
     }
 
+    /// Takes a field that is true or false.
+    pub fn take_bool(&mut self, name: &str) -> Result<Option<bool>> {
+        self.take(name, "true or false")
+    }
+
     /// Takes a field that is a whole number.
     pub fn take_u64(&mut self, name: &str) -> Result<Option<u64>> {
         self.take(name, "a whole number, 0 or more")

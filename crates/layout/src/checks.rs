@@ -14,7 +14,7 @@ use loft_solver::{Attr, Slab};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use crate::equation::{Outcome, Rule};
+use crate::equation::{Kept, Outcome, Rule};
 use crate::forms::SHAPE_BYTES;
 use crate::registry::Registry;
 use crate::{Id, Layout, Refusal, Template};
@@ -24,6 +24,8 @@ pub struct Compiled {
     /// The rule as its author wrote it.
     pub template: Template,
     pub(crate) rule: Rule,
+    /// Whether it [keeps a relation](Kept).
+    pub(crate) keeps: bool,
 }
 
 #[derive(Clone)]
@@ -57,11 +59,18 @@ pub(crate) struct Checks {
     /// Each shape, with each check that names it.
     naming: BTreeSet<(u32, u32)>,
     rules_bytes: usize,
+    /// How many keep relations.
+    keeping: usize,
 }
 
 impl Checks {
     pub fn len(&self) -> usize {
         self.registry.len()
+    }
+
+    #[inline]
+    pub fn keep_relations(&self) -> bool {
+        self.keeping > 0
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -112,7 +121,10 @@ impl Checks {
     pub fn compile(&self, template: &Template) -> Result<Arc<Compiled>, Refusal> {
         match self.rules.get(template) {
             Some((compiled, _)) => Ok(compiled.clone()),
-            None => Ok(Arc::new(Compiled { template: template.clone(), rule: Rule::compile(template)? })),
+            None => {
+                let (rule, keeps) = (Rule::compile(template)?, Kept::of(&template.text).is_some());
+                Ok(Arc::new(Compiled { template: template.clone(), rule, keeps }))
+            }
         }
     }
 
@@ -124,6 +136,7 @@ impl Checks {
                 self.rules.insert(check.compiled.template.clone(), (check.compiled.clone(), 1));
             }
         }
+        self.keeping += usize::from(check.compiled.keeps);
         let slot = self.slab.insert(check);
         self.naming.extend(self.slab[slot].shapes.iter().map(|&shape| (shape, slot)));
         self.registry.insert_identity(slot, |slot| self.slab[slot].id);
@@ -135,6 +148,7 @@ impl Checks {
         for &shape in shapes {
             self.naming.remove(&(shape, check));
         }
+        self.keeping -= usize::from(compiled.keeps);
         let (_, uses) = self.rules.get_mut(&compiled.template).expect("a template in use");
         *uses -= 1;
         if *uses == 0 {

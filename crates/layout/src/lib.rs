@@ -78,6 +78,7 @@ pub use bounds::MAX_NEW_OPS;
 pub use closing::{Closing, Key, NotAKey, restores_work};
 pub use curtains::{Curtain, Hanging, is_reserved};
 pub use edit::{CarriedKeep, DecodeError, Edit, MAX_EDIT_BYTES, MAX_NAME_BYTES, MAX_OPS, Op, Ref};
+pub use equation::{AsTyped, Kept, Mention, Sense, linear_terms};
 pub use equation::{
     MAX_EQUATION_BYTES, MAX_NESTING, Template, attribute_name, shift_equation, split_attribute,
 };

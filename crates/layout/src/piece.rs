@@ -104,7 +104,7 @@ impl Request {
         match &mut request {
             Self::Create { shape, .. } | Self::Origin { shape, .. } => *shape = rename(shape),
             Self::Set { values } => values.iter_mut().for_each(|(name, _)| *name = text(name)),
-            Self::Define { eq, adjust, computes, .. } => {
+            Self::Define { eq, adjust, computes, .. } | Self::Restate { eq, adjust, computes, .. } => {
                 adjust.iter_mut().flatten().chain(computes).chain([eq]).for_each(|it| *it = text(it))
             }
             Self::Check { rule, .. } => *rule = text(rule),
@@ -116,9 +116,9 @@ impl Request {
     /// The id and the text of a definition or a check.
     pub fn stated(&self) -> Option<(&str, &str)> {
         match self {
-            Self::Define { constraint: id, eq: text, .. } | Self::Check { check: id, rule: text } => {
-                Some((id, text))
-            }
+            Self::Define { constraint: id, eq: text, .. }
+            | Self::Restate { constraint: id, eq: text, .. }
+            | Self::Check { check: id, rule: text } => Some((id, text)),
             _ => None,
         }
     }

@@ -62,6 +62,10 @@ pub enum Request {
     RecordOrder { pipes: Vec<Id> },
     /// Has some attributes count from now on, in a layout that had them before they meant anything. It needs level 8.
     TurnOn(crate::Reading),
+    /// A `Define` that is enforced in another form if it would close a loop.
+    Restate { constraint: String, eq: String, adjust: Option<Vec<String>>, computes: Option<String> },
+    /// Says that the rest of its batch lists all that it does to restated equations and bounds, so that nothing is added.
+    Verbatim,
 }
 
 impl Request {

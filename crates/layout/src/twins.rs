@@ -55,6 +55,7 @@ impl Request {
                 self,
                 Self::Create { .. }
                     | Self::Define { .. }
+                    | Self::Restate { .. }
                     | Self::Check { .. }
                     | Self::Import(_)
                     | Self::Freeze { .. }

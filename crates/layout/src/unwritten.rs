@@ -135,7 +135,9 @@ impl Layout {
     pub(crate) fn drop_unheld(&mut self, attrs: &[Attr]) {
         for &attr in attrs {
             let attr = self.solver.cell(attr).unwrap_or(attr);
+            // Dividing a keep may take back a write to a standard attribute that came with its shape.
             if self.is_unwritten(attr)
+                && self.solver.column(attr).is_some()
                 && self.solver.pin(attr).is_none_or(|pin| pin.value == ABSENT)
                 && !self.slot_versions.contains_key(&attr)
                 && !self.is_named(attr)

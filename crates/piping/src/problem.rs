@@ -164,9 +164,11 @@ pub trait CheckPiping {
 
 impl CheckPiping for CheckView<'_> {
     fn problem(&self) -> Option<Problem> {
-        let (by, how) = match self.outcome() {
+        let outcome = Some(self.outcome()).filter(|&it| it != Outcome::Holds)?;
+        let (rule, slack) = (self.wording(), self.kept().map_or(0, |it| it.slack));
+        let (by, how) = match outcome {
             Outcome::Holds => return None,
-            Outcome::Misses(by) => (Some(by), format!("is out by {} mm", format_mm(by))),
+            Outcome::Misses(by) => (Some(by + slack), format!("is out by {} mm", format_mm(by + slack))),
             Outcome::TextsDiffer => (None, "does not hold".into()),
             Outcome::Fails => (None, "cannot be worked out".into()),
         };
@@ -178,7 +180,7 @@ impl CheckPiping for CheckView<'_> {
             shapes: self.shapes().map(|shape| shape.name().into()).collect(),
             gap: None,
             remedy: None,
-            message: format!("{:.160} {how}", self.rule()),
+            message: format!("{rule:.160} {how}"),
         })
     }
 }

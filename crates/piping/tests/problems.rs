@@ -127,8 +127,8 @@ fn what_cannot_be_a_constraint_is_offered_as_a_check() {
     edit(&mut layout, 1, &[define("c", "B.y = A.y"), define("lock", "A.x := 0")]);
     for (eq, rule) in [
         ("A.y = B.y", Some("A.y = B.y")),
-        ("B.x >= A.right + 600", Some("B.x >= A.right + 600")),
-        ("B.x <= max(A.x, 3)", Some("B.x <= max(A.x, 3)")),
+        ("A.x >= B.right + 600", Some("A.x >= B.right + 600")),
+        ("max(A.x, 3) >= B.x", Some("max(A.x, 3) >= B.x")),
         ("A.x := 0", Some("A.x = 0")),
         ("A.x := 5", None),
         ("B.x >= C.x", None),

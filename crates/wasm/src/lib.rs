@@ -127,6 +127,10 @@ impl Host for Timed {
         self.copy.foresee(request, look)
     }
 
+    fn spell_out(&mut self, request: &Request) -> Result<Request, Refusal> {
+        self.copy.spell_out(request)
+    }
+
     fn room_for_definitions(&self) -> usize {
         self.copy.room_for_definitions()
     }

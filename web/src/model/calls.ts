@@ -19,7 +19,7 @@ export type Comment = { comment: string, user: string, time_ms: number, text: st
 
 export type Completion = { text: string, label: string, detail: string, };
 
-export type Constraint = { name: string, eq: string, title: string, family: Family, computes: string | null, from: string | null, follower: string | null, oneWay: boolean, pending: boolean, broken: boolean, gap: string | null, };
+export type Constraint = { name: string, eq: string, title: string, family: Family, computes: string | null, from: string | null, follower: string | null, oneWay: boolean, pending: boolean, broken: boolean, gap: string | null, check: string | null, };
 
 export type Deed = { shape: string, origin?: string, did: Did, before?: Record<string, number | string | null>, after?: Record<string, number | string | null>, };
 
@@ -31,7 +31,7 @@ export type End = { attribute: string, isDeclared: boolean, touches: string | nu
 
 export type Facet = { attribute: string, values: Array<[string, number, boolean]>, more: number, };
 
-export type Family = "lock" | "gap" | "align" | "joint" | "square" | "size" | "text" | "ride" | "formula";
+export type Family = "lock" | "gap" | "align" | "joint" | "square" | "size" | "text" | "ride" | "formula" | "bound";
 
 export type Filter = { query: string, rest: Rest, matches: number, note: string | null, };
 
@@ -89,7 +89,7 @@ export type Progress = { guides: Array<Guide>, delta: Point, moving: number, por
 
 export type Query = string;
 
-export type Recipe = "right-of" | "left-of" | "above" | "below" | "align-left" | "align-centre" | "align-right" | "align-top" | "align-middle" | "align-bottom" | "same-size" | "distribute-across" | "distribute-down" | "attach-pipe" | "attach-label" | "label-matches-part" | "lock" | "unlock";
+export type Recipe = "right-of" | "left-of" | "above" | "below" | "align-left" | "align-centre" | "align-right" | "align-top" | "align-middle" | "align-bottom" | "same-size" | "equal-length" | "at-least" | "distribute-across" | "distribute-down" | "attach-pipe" | "attach-label" | "label-matches-part" | "lock" | "unlock";
 
 export type Rect = { min: Point, max: Point, };
 
@@ -131,7 +131,7 @@ export type User = { name: string, isAdministrator: boolean, };
 
 export type Why = { steps: Array<Constraint>, skipped: number, source: Source, offset: Source | null, path: Array<string>, };
 
-export type Wrong = { name: string, title: string, detail: string | null, shapes: Array<string>, double: string | null, end: End | null, mend: string | null, slope: boolean, order: string | null, };
+export type Wrong = { name: string, title: string, detail: string | null, shapes: Array<string>, double: string | null, end: End | null, mend: string | null, slope: boolean, order: string | null, restate: string | null, };
 
 /** Each call's arguments and answer. A command answers whether it was done. */
 export type Calls = {
@@ -209,6 +209,9 @@ export type Calls = {
   import: [{ text: string, }, boolean];
   constrain: [{ recipe: Recipe, gap: string, }, boolean];
   define: [{ eq: string, }, boolean];
+  addCheck: [{ rule: string, }, boolean];
+  /** States a relation afresh, with the length that was typed if one was. */
+  restate: [{ check: string, typed: string | null, }, boolean];
   setGap: [{ constraint: string, typed: string, }, boolean];
   remove: [{ constraint: string, }, boolean];
   declareOpen: [{ attributes: Array<string>, }, boolean];

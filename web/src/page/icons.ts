@@ -38,6 +38,8 @@ const PATHS = {
   "align-middle": "M3 10h2.5M8.5 10h3M14.5 10H17M5.5 4.5h3v11h-3zM11.5 7h3v6h-3z",
   "align-bottom": "M3 16.5h14M5.5 3.5h3v10h-3zM11.5 7.5h3v6h-3z",
   "same-size": "M2.5 3.5h6v6h-6zM11.5 10.5h6v6h-6zM12.5 5h4M12.5 7.5h4",
+  "equal-length": "M2.5 5.5h7.5v9h7.5M6 3.5v4M14 12.5v4",
+  "at-least": "M3.5 3v14M13 6.5h4.5v7H13zM6.5 7.5l4 2-4 2M6.5 13.5l4-2",
   "distribute-across": "M3.5 3.5v13M16.5 3.5v13M8 6.5h4v7H8z",
   "distribute-down": "M3.5 3.5h13M3.5 16.5h13M6.5 8h7v4h-7z",
   "attach-pipe": `M11 7.8V5h6.5v10H11v-2.8M2.5 10h6.3${dot(11, 10, 2.2)}`,

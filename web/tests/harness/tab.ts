@@ -269,6 +269,13 @@ export class Tab {
     await this.enter("equation", equation);
   }
 
+  async check(rule: string): Promise<void> {
+    await this.the("canvas").focus();
+    await this.press("=");
+    await this.the("equation").fill(rule);
+    await this.press("Shift+Enter");
+  }
+
   /** Chooses an entry of the main menu. */
   async choose(entry: string): Promise<void> {
     await this.the("menu").click();

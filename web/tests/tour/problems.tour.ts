@@ -27,13 +27,13 @@ scenario("problems", { layout }, async ({ ann }) => {
   await shot(ann, "kept-as-a-check");
   await ann.select("TK2");
   await ann.enter("attr-h", "170");
-  await ann.define("HX1.x >= PU1.right + 600");
+  await ann.check("HX1.x >= PU1.right + 600");
   await ann.the("problem-count").click();
   await ann.select("PU1");
   await shot(ann, "problem-list");
   await ann.the("problem-entry").first().click();
   await shot(ann, "problem-gone-to");
-  await ann.define("TK1.y = TK2.y");
+  await ann.define("TK1.y := TK2.y");
   await shot(ann, "offered-as-a-check");
   await ann.choose("releases");
   await ann.the("release-accept").first().check();

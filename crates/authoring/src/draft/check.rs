@@ -34,6 +34,9 @@ impl Draft<'_> {
     pub(super) fn uncheck(&mut self, name: &str) -> Result<(), Refusal> {
         let unknown = || Refusal::new(Reason::Unknown, format!("there is no check {name:.80}"));
         let check = self.layout.raw().check_named(name).ok_or_else(unknown)?;
+        if self.minds_relations() {
+            self.untidy.note_unchecking(self.layout, check);
+        }
         self.push(Op::Uncheck { check: Ref::new(self.layout.raw().check_id(check), self.context.edit) })
     }
 }

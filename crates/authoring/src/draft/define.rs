@@ -56,9 +56,7 @@ impl Draft<'_> {
         self.new_output = None;
         let (op, may_turn_a_gear) = bound.map_err(|refusal| {
             // A mistake of grammar is the likelier cause of any failure, and has a place in the text as typed.
-            let refusal = explain(typed.check_grammar().err().unwrap_or(refusal));
-            let is_rule = statement.is_inequality() && self.bind_check(name, statement).is_ok();
-            if is_rule { refusal.offering(typed.as_rule()) } else { refusal }
+            explain(typed.check_grammar().err().unwrap_or(refusal))
         })?;
 
         self.note_given(statement)?;

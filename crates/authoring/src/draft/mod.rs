@@ -12,9 +12,12 @@ mod order;
 mod origin;
 mod post;
 mod readings;
+mod relate;
 mod removals;
 mod rivals;
 mod steady;
+mod through;
+mod tidy;
 mod undo;
 mod writes;
 
@@ -32,7 +35,9 @@ use rustc_hash::FxHashMap;
 
 use self::naming::Exposed;
 pub use self::order::has_unrecorded_order;
+use self::relate::Definition;
 use self::removals::Doomed;
+use self::tidy::Untidy;
 use self::undo::Undo;
 
 /// An edit that has been applied and solved on its author's copy.
@@ -130,6 +135,17 @@ struct Draft<'a> {
     held: Vec<(String, Value)>,
     /// If the edit is a shift, where it has found what it writes.
     outset: Option<Outset>,
+    is_verbatim: bool,
+    untidy: Untidy,
+    /// If present, each request that it comes to is put here.
+    spelled: Option<&'a mut Vec<Request>>,
+}
+
+/// What a rehearsal is to report. Each is described in [`Draft`].
+#[derive(Default)]
+struct Reports<'a> {
+    passed_over: Option<&'a mut Vec<Refusal>>,
+    spelled: Option<&'a mut Vec<Request>>,
 }
 
 /// What a running copy makes its edits with. It keeps their identities clear of those of a [twin's](loft_layout::Trace).
@@ -166,6 +182,9 @@ pub trait Authoring {
         request: &Request,
         look: &mut dyn FnMut(&Layout),
     ) -> Result<(), Refusal>;
+
+    /// A flat batch that does what a request does, and [implies](crate::may_imply_more) nothing more. It changes nothing.
+    fn spell_out(&mut self, writer: Writer, request: &Request) -> Result<Request, Refusal>;
 }
 
 impl Authoring for Layout {
@@ -174,7 +193,7 @@ impl Authoring for Layout {
     }
 
     fn rehearse(&mut self, writer: Writer, now_us: u64, request: &Request) -> Result<Authored, Refusal> {
-        draft(self, (writer, now_us, None), request, None, Some(&mut |_| {}), None)
+        draft(self, (writer, now_us, None), request, None, Some(&mut |_| {}), Reports::default())
     }
 
     fn foresee(
@@ -183,7 +202,14 @@ impl Authoring for Layout {
         request: &Request,
         look: &mut dyn FnMut(&Layout),
     ) -> Result<(), Refusal> {
-        draft(self, (writer, 0, None), request, None, Some(look), None).map(drop)
+        draft(self, (writer, 0, None), request, None, Some(look), Reports::default()).map(drop)
+    }
+
+    fn spell_out(&mut self, writer: Writer, request: &Request) -> Result<Request, Refusal> {
+        let mut spelled = vec![Request::Verbatim];
+        let reports = Reports { spelled: Some(&mut spelled), ..Reports::default() };
+        draft(self, (writer, 0, None), request, None, Some(&mut |_| {}), reports)?;
+        Ok(Request::Batch(spelled))
     }
 }
 
@@ -194,7 +220,7 @@ fn commit(
     request: &Request,
     sight: Option<&Sight>,
 ) -> Result<Authored, Refusal> {
-    draft(layout, stamp, request, sight, None, None)
+    draft(layout, stamp, request, sight, None, Reports::default())
         .inspect(|authored| layout.raw_mut().count_edit(&authored.edit))
 }
 
@@ -202,7 +228,8 @@ fn commit(
 /// one rehearsal, in which a definition that clashes stays in the layout and has no effect.
 pub(crate) fn refused_ties(layout: &mut Layout, writer: Writer, batch: &Request) -> Vec<Refusal> {
     let mut refusals = Vec::new();
-    _ = draft(layout, (writer, 0, None), batch, None, Some(&mut |_| {}), Some(&mut refusals));
+    let reports = Reports { passed_over: Some(&mut refusals), ..Reports::default() };
+    _ = draft(layout, (writer, 0, None), batch, None, Some(&mut |_| {}), reports);
     refusals
 }
 
@@ -212,7 +239,7 @@ fn draft(
     request: &Request,
     sight: Option<&Sight>,
     rehearsal: Option<&mut dyn FnMut(&Layout)>,
-    passed_over: Option<&mut Vec<Refusal>>,
+    Reports { passed_over, spelled }: Reports,
 ) -> Result<Authored, Refusal> {
     let keep = rehearsal.is_none();
     let (seq, time) = (layout.last_seq(writer) + 1, now_us.max(layout.latest_time() + 1));
@@ -237,6 +264,9 @@ fn draft(
         size_before,
         overflow,
         passed_over,
+        spelled,
+        is_verbatim: false,
+        untidy: Untidy::default(),
         new_output: None,
         has_thaw: false,
         loosens: false,
@@ -249,7 +279,7 @@ fn draft(
     let start = if request.takes_back() { Some(FIRST_OP_TAKING_BACK + start.unwrap_or(0)) } else { start };
     let outcome = start.into_iter().try_for_each(|at| draft.push(Op::Start { at }));
     let outcome = outcome.and_then(|()| draft.check_writer(request)).and_then(|()| draft.request(request, 0));
-    let outcome = outcome.and_then(|()| draft.turn_on_what_is_new());
+    let outcome = outcome.and_then(|()| draft.tidy()).and_then(|()| draft.turn_on_what_is_new());
     let outcome = outcome.and_then(|()| draft.loosen()).and_then(|()| draft.note_shift());
     let outcome = outcome.and_then(|()| draft.check_growth()).and_then(|()| draft.record_newcomers(&retied));
     let outcome = outcome.and_then(|()| draft.name_displaced());
@@ -298,14 +328,24 @@ impl Draft<'_> {
         {
             self.turn_on_what_is_new()?;
         }
+        if !matches!(
+            request,
+            Request::Batch(_) | Request::Define { .. } | Request::Restate { .. } | Request::Remove { .. }
+        ) {
+            self.note_spelled(|| request.clone());
+        }
         match request {
             Request::Create { shape, kind, values } => self.create(shape, kind, values),
             Request::Set { values } => self.set(values),
             Request::Place { values } => self.place(values),
             Request::Move { shapes, dx, dy } => self.shift(shapes, *dx, *dy),
-            Request::Define { constraint, eq, adjust, computes } => {
-                let defined = self.define(constraint, eq, adjust.as_deref(), computes.as_deref());
-                defined.map_err(|refusal| Refusal { constraint: Some(constraint.as_str().into()), ..refusal })
+            Request::Define { constraint: name, eq, adjust, computes }
+            | Request::Restate { constraint: name, eq, adjust, computes } => {
+                let (adjust, computes) = (adjust.as_deref(), computes.as_deref());
+                self.relate(
+                    Definition { name, eq, adjust, computes },
+                    matches!(request, Request::Restate { .. }),
+                )
             }
             Request::Remove { constraint } => self.remove_named(constraint),
             Request::Check { check, rule } => self.check(check, rule),
@@ -321,6 +361,10 @@ impl Draft<'_> {
             Request::RecordOrder { pipes } => self.record_order_of(pipes),
             Request::Shift => Ok(()),
             &Request::TurnOn(reading) => self.turn_on(reading),
+            Request::Verbatim => {
+                self.is_verbatim = true;
+                Ok(())
+            }
             Request::Loosen => {
                 self.loosens = true;
                 Ok(())
@@ -371,6 +415,18 @@ impl Draft<'_> {
                 Ok(())
             }
             (outcome, ..) => outcome,
+        }
+    }
+
+    #[inline]
+    fn minds_relations(&self) -> bool {
+        self.layout.has_relations() && !self.is_verbatim
+    }
+
+    #[inline]
+    fn note_spelled(&mut self, request: impl FnOnce() -> Request) {
+        if let Some(all) = &mut self.spelled {
+            all.push(request());
         }
     }
 

@@ -54,7 +54,10 @@ impl Draft<'_> {
                 _ => None,
             };
             match named {
-                Some(con) if !layout.raw().solver().is_active(con) => waiting.push(con),
+                Some(con) if !layout.raw().solver().is_active(con) => {
+                    self.spelled.iter_mut().for_each(|all| all.push(request.clone()));
+                    waiting.push(con);
+                }
                 _ => rest.push((index, request)),
             }
         }
@@ -69,6 +72,7 @@ impl Draft<'_> {
                 let Request::Delete { shape } = request else { return None };
                 self.layout.raw().shape_named(shape).filter(|&it| self.doomed.shapes.insert(it))
             }));
+            rest[..shapes.len()].iter().for_each(|&(_, deletion)| self.note_spelled(|| deletion.clone()));
             match &shapes[..] {
                 [] => self.item(index, request, 0)?,
                 _ => self.delete_doomed(&shapes).map_err(|it| Refusal { item: Some(index), ..it })?,
@@ -80,12 +84,21 @@ impl Draft<'_> {
 
     pub(super) fn remove_named(&mut self, name: &str) -> Result<(), Refusal> {
         let unknown = || Refusal::new(Reason::Unknown, format!("there is no constraint {name:.80}"));
-        self.remove(self.layout.raw().constraint_named(name).ok_or_else(unknown)?)
+        let con = self.layout.raw().constraint_named(name);
+        // A relation that shares a formula, or that needs none, has only its check.
+        if con.is_none() && self.layout.check(name).is_some_and(|it| it.kept().is_some()) {
+            return self.imply(&Request::Uncheck { check: name.into() });
+        }
+        self.note_spelled(|| Request::Remove { constraint: name.into() });
+        self.remove(con.ok_or_else(unknown)?)
     }
 
     pub(super) fn remove(&mut self, con: Con) -> Result<(), Refusal> {
         self.expose_to_waiting();
         self.solve();
+        if self.minds_relations() {
+            self.untidy.note_removal(self.layout, con);
+        }
         let priority = self.next_priority();
         let keep = self.layout.raw_mut().keep_for(con, priority).map(Box::new);
         self.push(Op::Remove {
@@ -109,6 +122,10 @@ impl Draft<'_> {
         self.exposed.own.clear();
         self.solve();
         shapes.iter().for_each(|&shape| self.expose_shape(shape));
+        for &shape in if self.minds_relations() { shapes } else { &[] } {
+            let checks = self.layout.raw().checks_on(shape);
+            checks.into_iter().for_each(|check| self.untidy.note_unchecking(self.layout, check));
+        }
         let (raw, mut seen) =
             (self.layout.raw(), FxHashSet::with_capacity_and_hasher(2 * shapes.len(), Default::default()));
         // Nobody has seen the ties of an import that awaits its verdict. They go as those made elsewhere meanwhile do.

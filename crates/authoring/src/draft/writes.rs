@@ -17,6 +17,7 @@ use super::{Draft, NOTES, Undo, check_name};
 const MOST_POSITIONS: usize = 4;
 
 /// A write that is to be made.
+#[derive(Clone)]
 pub(super) struct Write {
     pub shape: u32,
     /// `None` if it adds the attribute.
@@ -120,6 +121,9 @@ impl Draft<'_> {
                 writes.push(self.checked_write(shape, &field, value, true)?);
             }
         }
+        if !self.go_through(&mut writes)?.is_empty() {
+            self.spell_writes(&writes);
+        }
         self.spare_held_rivals(&mut writes);
         self.refuse_if_all_held(writes.iter().map(|it| (it.shape, it.attr)))?;
         self.note_held(&writes);
@@ -161,6 +165,9 @@ impl Draft<'_> {
             }
             writes.push(Write { shape, attr: Some(attr), field: field.clone(), value });
         }
+        if !self.go_through(&mut writes)?.is_empty() {
+            self.spell_writes(&writes);
+        }
         self.refuse_if_all_held(writes.iter().map(|it| (it.shape, it.attr)))?;
         self.write_together(writes)
     }
@@ -187,17 +194,29 @@ impl Draft<'_> {
             for &(attr, name, shape, field, distance) in raw.solver().fetching(&positions, |it| Some(it.0)) {
                 let value = Value::Number(raw.solver().value(attr).saturating_add(distance));
                 if holds.on(attr) != Hold::Free {
-                    locked.push((shape, Some(attr)));
-                    self.held.push((raw.attr_name(attr), value));
+                    locked.push(Write { shape, attr: Some(attr), field: field.clone(), value });
                     continue;
                 }
                 check_value(name, field, &value)?;
                 writes.push(Write { shape, attr: Some(attr), field: field.clone(), value });
             }
         }
-        if writes.is_empty() {
-            self.refuse_if_all_held(locked.into_iter())?;
+        if !locked.is_empty() && self.minds_relations() {
+            let free = writes.len();
+            writes.extend(locked.iter().cloned());
+            let passing = self.go_through(&mut writes)?;
+            let stays = |it: &Write| !it.attr.is_some_and(|attr| passing.contains(&attr));
+            writes.extract_if(free..free + locked.len(), |it| stays(it)).for_each(drop);
+            locked.retain(stays);
+            if !passing.is_empty() {
+                self.spell_writes(&writes);
+            }
         }
+        if writes.is_empty() {
+            self.refuse_if_all_held(locked.iter().map(|it| (it.shape, it.attr)))?;
+        }
+        let raw = self.layout.raw();
+        self.held.extend(locked.into_iter().filter_map(|it| Some((raw.attr_name(it.attr?), it.value))));
         self.write_together(writes)
     }
 
@@ -273,7 +292,7 @@ impl Draft<'_> {
     }
 
     /// Writes several attributes so that, where they compete, a current source wins, and then the first named.
-    fn write_together(&mut self, writes: Vec<Write>) -> Result<(), Refusal> {
+    pub(super) fn write_together(&mut self, writes: Vec<Write>) -> Result<(), Refusal> {
         let mut writes = self.with_oustings(writes)?;
         let attrs = || writes.iter().filter_map(|it| it.attr);
         if writes.len() > 1 || !self.layout.raw().gears().is_empty() || self.may_expose(attrs()) {

@@ -14,7 +14,7 @@ use loft_layout::{Edit, Layout, Reason, Request, Value, Writer};
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 
-use self::support::{random_request, seeds, seeds_with_types};
+use self::support::{random_request, seeds, seeds_with_relations, seeds_with_types};
 
 /// What a layout shows, by shape. Its ties are under no shape.
 fn picture(layout: &Layout) -> BTreeSet<(String, String)> {
@@ -136,7 +136,7 @@ fn a_branch_shows_lists_and_publishes_what_its_edits_would_have_made() {
 
 #[test]
 fn whatever_colleagues_do_what_is_published_is_what_was_seen() {
-    for (seed, random_request) in seeds_with_types(300) {
+    for (seed, random_request) in seeds_with_types(300).chain(seeds_with_relations(200)) {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         let mut desk = Desk::on(random_layout(random));
         for _ in 0..15 {

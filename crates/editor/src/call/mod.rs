@@ -210,6 +210,9 @@ calls! { |editor, host, layout|
     Import(text: String) -> bool = editor.import(host, &text);
     Constrain(recipe: Recipe, #[serde(default)] gap: String) -> bool = editor.constrain(host, recipe, &gap);
     Define(eq: String) -> bool = editor.define(host, &eq);
+    AddCheck(rule: String) -> bool = editor.add_check(host, &rule);
+    /// States a relation afresh, with the length that was typed if one was.
+    Restate(check: String, typed: Option<String>) -> bool = editor.restate(host, &check, typed.as_deref());
     SetGap(constraint: String, typed: String) -> bool = editor.set_gap(host, &constraint, &typed);
     Remove(constraint: String) -> bool = editor.remove(host, constraint);
     DeclareOpen(attributes: Vec<String>) -> bool = editor.declare_open(host, &attributes);

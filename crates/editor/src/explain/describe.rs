@@ -2,11 +2,17 @@
 
 use std::cmp::Ordering;
 
-use loft_layout::{ConstraintView, Field, NormalForm, adds_constant, as_typed, attributes_in, format_mm};
+use loft_authoring::{bounds_of, enforcer_of, keeper_of, margin_of};
+use loft_layout::{
+    CheckView, ConstraintView, Field, Kept, NormalForm, Sense, adds_constant, as_typed, attributes_in,
+    format_mm,
+};
+use loft_piping::CheckPiping;
 use serde::Serialize;
 
 use crate::figure::axis_of;
 use crate::geometry::Axis;
+use crate::relations::last_length;
 
 /// The family that a constraint belongs to, which decides its icon.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -22,6 +28,7 @@ pub enum Family {
     Text,
     Ride,
     Formula,
+    Bound,
 }
 
 #[derive(Serialize)]
@@ -42,11 +49,70 @@ pub struct Described {
     pub broken: bool,
     /// Its gap, locked value, mirror line or constant, in millimetres, if that can be edited.
     pub gap: Option<String>,
+    /// If it is enforced in another form than it was typed in, the id of the check that keeps it.
+    pub check: Option<String>,
     #[serde(skip)]
     pub named: Vec<(String, String)>,
 }
 
+/// A constraint that enforces a relation is described as that. The formula of several bounds is the nearest of them.
 pub fn describe(constraint: &ConstraintView) -> Described {
+    let nearest = || {
+        let margin = |(check, kept): &(CheckView, Kept)| {
+            check.shapes().next().and_then(|it| margin_of(it.layout(), &kept.typed)).unwrap_or(i64::MAX).abs()
+        };
+        bounds_of(constraint).into_iter().min_by_key(margin)
+    };
+    match keeper_of(constraint).or_else(nearest) {
+        Some((check, kept)) => {
+            Described { name: constraint.name().into(), ..describe_relation(&check, &kept) }
+        }
+        None => describe_as_it_is(constraint),
+    }
+}
+
+/// A relation as it was typed.
+pub fn describe_relation(check: &CheckView, Kept { typed, .. }: &Kept) -> Described {
+    let (eq, enforcer) = (check.wording(), enforcer_of(check));
+    let named = attributes_in(&typed.to_string()).unwrap_or_default();
+    let mut shapes = Vec::<&str>::new();
+    for (shape, _) in &named {
+        shapes.extend(Some(&**shape).filter(|it| !shapes.contains(it)));
+    }
+    let pair =
+        NormalForm::of(&format!("{} = {}", typed.left, typed.right)).filter(|it| it.weights == [(1, 1)]);
+    let (family, title) = match (typed.sense, &shapes[..], &named[..]) {
+        (Sense::Equal, ..) if let Some(pair) = &pair => pair_title(pair),
+        (Sense::Equal, [one], _) => (Family::Formula, format!("{one} keeps to an equation")),
+        (Sense::Equal, [first, rest @ ..], _) => (
+            Family::Formula,
+            format!("{first} keeps in step with {}", rest[..rest.len().min(3)].join(" and ")),
+        ),
+        (_, [first, other, ..], [(_, field), ..]) if axis_of(field).is_some() => {
+            (Family::Bound, format!("{first} is kept clear of {other}"))
+        }
+        (_, _, [(first, field), ..]) => (Family::Bound, format!("{first}’s {} has a bound", noun(field))),
+        _ => (Family::Formula, eq.clone()),
+    };
+    let output = enforcer.and_then(|it| it.output());
+    Described {
+        name: enforcer.map_or(check.name(), |it| it.name()).into(),
+        title,
+        family,
+        computes: output.map(|it| it.name()),
+        from: None,
+        follower: output.map(|it| it.shape().name().into()),
+        one_way: false,
+        pending: enforcer.is_some_and(|it| it.is_pending()),
+        broken: check.problem().is_some(),
+        gap: last_length(typed).map(|(_, length)| format_mm(length)),
+        check: Some(check.name().into()),
+        eq,
+        named,
+    }
+}
+
+fn describe_as_it_is(constraint: &ConstraintView) -> Described {
     let eq = constraint.eq();
     let form = NormalForm::of(&eq);
     let named = form.as_ref().map_or_else(|| attributes_in(&eq).unwrap_or_default(), |it| it.named.clone());
@@ -72,6 +138,7 @@ pub fn describe(constraint: &ConstraintView) -> Described {
         pending: constraint.is_pending(),
         broken: output.is_some() && !constraint.holds(),
         gap: gap.map(format_mm),
+        check: None,
         eq: as_typed(eq, constraint.shapes()),
         named,
     }

@@ -12,6 +12,7 @@ use super::describe::{Family, describe, noun};
 use crate::figure::Figure;
 use crate::geometry::Rect;
 use crate::named::Named;
+use crate::relations::{ONLY_WATCHED, reason_of};
 use crate::ties::{Tie, is_watched};
 use crate::{Editor, Host, count, items, rules, slope};
 
@@ -164,7 +165,17 @@ impl Problem {
     /// An edit that this copy has turned down.
     pub fn refused(layout: &Layout, request: &Request, refusal: &Refusal) -> Self {
         let item = refusal.item.and_then(|item| items(request).get(item)).unwrap_or(request);
-        let explained = match (refusal.reason, item) {
+        let plain = match item {
+            Request::Restate { constraint, eq, adjust, computes } => Some(Request::Define {
+                constraint: constraint.clone(),
+                eq: eq.clone(),
+                adjust: adjust.clone(),
+                computes: computes.clone(),
+            }),
+            _ => None,
+        };
+        let (item, reason) = (plain.as_ref().unwrap_or(item), reason_of(layout, refusal));
+        let explained = match (reason, item) {
             (Reason::Conflict, Request::Define { eq, .. }) if let Some(sign) = &refusal.freeze => {
                 Some(Self::barred(eq, sign))
             }
@@ -173,7 +184,7 @@ impl Problem {
             }
             (Reason::Cycle | Reason::Conflict, Request::Define { eq, .. }) => {
                 let others = responsible(layout, Some(item), &refusal.with, refusal.more);
-                Some(Self::clash(layout, refusal.reason, Some((eq, request)), others))
+                Some(Self::clash(layout, reason, Some((eq, request)), others))
             }
             (_, Request::Define { constraint, eq, .. }) => {
                 // The id that the editor made up for it would mean nothing to the user.
@@ -192,7 +203,11 @@ impl Problem {
         let problem =
             explained.unwrap_or_else(|| Self::new(refusal.reason, title, sentence(&refusal.message)));
         // Of a recipe's several equations, one alone is not what was asked for.
-        let is_alone = items(request).iter().filter(|it| matches!(it, Request::Define { .. })).count() == 1;
+        let is_alone = items(request)
+            .iter()
+            .filter(|it| matches!(it, Request::Define { .. } | Request::Restate { .. }))
+            .count()
+            == 1;
         let check = refusal.rule.as_deref().filter(|_| is_alone).map(Into::into);
         Self { check, meant: Named::in_ties(layout, request), ..problem }
     }
@@ -417,7 +432,10 @@ impl Editor {
         let check =
             removed.as_ref().filter(|it| is_piping(it)).and_then(|it| rules::watching(&describe(it).eq));
         let check = check.filter(|rule| !slope::tilts(host.layout(), &retry, rule));
-        let removal = Vec::from_iter(removed.map(|it| Request::Remove { constraint: it.name().into() }));
+        let removal = Vec::from_iter(removed.map(|it| match describe(&it).check {
+            Some(check) => Request::Uncheck { check },
+            None => Request::Remove { constraint: it.name().into() },
+        }));
         let dismissal = Vec::from_iter(problem.dismissal.clone());
         let watch = self.define_all(host.layout(), check.iter().cloned().map(Tie::check).collect());
         let request = Request::Batch([&removal, items(&retry), items(&watch), &dismissal].concat());
@@ -438,9 +456,7 @@ impl Editor {
             [meant.follow(host.layout(), &request)].into_iter().chain(dismissal.clone()).collect(),
         );
         let added = self.commit(host, "Add check", &request);
-        self.trouble.remark = added.then(|| {
-            "Added as a check. It moves nothing, and is listed as a problem while it is broken.".into()
-        });
+        self.trouble.remark = added.then(|| ONLY_WATCHED.into());
         added
     }
 }

@@ -38,6 +38,8 @@ pub struct Wrong {
     slope: bool,
     /// The pipe whose order can be accepted.
     order: Option<String>,
+    /// The check of a relation that can be restated on the ties that there are now.
+    restate: Option<String>,
 }
 
 /// What one click can do for a pipe's end or a fitting.
@@ -68,7 +70,10 @@ fn shortfall(problem: &Problem) -> String {
 }
 
 fn rule_of(layout: &Layout, problem: &Problem) -> Option<String> {
-    layout.check_with(problem.id).filter(|_| problem.kind == ProblemKind::Check).map(|check| check.rule())
+    layout
+        .check_with(problem.id)
+        .filter(|_| problem.kind == ProblemKind::Check)
+        .map(|check| if check.kept().is_some() { check.wording() } else { check.rule() })
 }
 
 /// A shape and those that are tied to it, by their slots. For a pipe that takes in its run, with the shapes that the run serves.
@@ -108,6 +113,10 @@ impl Wrong {
             mend,
             slope: problem.kind == ProblemKind::Slope,
             order: (problem.remedy == Some(Remedy::Rank)).then(|| problem.subject.clone()),
+            restate: layout
+                .check_with(problem.id)
+                .filter(|it| it.kept().is_some())
+                .map(|it| it.name().into()),
             end: None,
         }
     }
@@ -144,9 +153,11 @@ impl Wrong {
 }
 
 impl Watched {
-    /// A shape's first checks, the broken ones before the rest, and how many it has.
+    /// A shape's first checks, the broken ones before the rest, and how many it has. Those that keep relations are
+    /// listed with its constraints.
     pub fn on(shape: ShapeView) -> (Vec<Self>, usize) {
-        let mut checks: Vec<_> = shape.checks().map(|check| (check, check.problem())).collect();
+        let mut checks: Vec<_> =
+            shape.checks().filter(|it| it.kept().is_none()).map(|check| (check, check.problem())).collect();
         checks.sort_by_key(|(_, problem)| problem.is_none());
         let watched = |(check, problem): &(CheckView, Option<Problem>)| {
             let rule = check.rule();

@@ -99,6 +99,16 @@ impl Editor {
 
     /// Writes some numbers that the open step has notes on. Returns whether there were any, and they were not refused.
     pub(super) fn place_again(&mut self, host: &mut impl Host, values: Vec<loft_layout::Placed>) -> bool {
+        let layout = host.layout();
+        let attribute =
+            |(shape, field, _): &loft_layout::Placed| layout.shape_with(*shape)?.attribute(field.name());
+        let is_locked = |it: AttributeView| layout.raw().solver().is_locked(it.attr());
+        // One that goes through may write a lever that the step has no notes on.
+        if layout.has_relations() && values.iter().filter_map(attribute).any(is_locked) {
+            let values =
+                values.iter().filter_map(|it| Some((attribute(it)?.name(), Value::Number(it.2)))).collect();
+            return self.edit(host, &Request::Set { values }).is_ok();
+        }
         let is_made = !values.is_empty() && {
             let request = Request::Place { values }
                 .into_shift()

@@ -43,20 +43,27 @@ pub(crate) struct Drag {
 struct Target {
     shape: Id,
     field: Field,
+    /// It was locked when the drag began, and writes to it go through.
+    passes: bool,
 }
 
 impl Target {
     fn new(shape: ShapeView, field: &str) -> Self {
-        Self { shape: shape.id(), field: Field::named(field, false) }
+        let passes = shape.attribute(field).is_some_and(|it| it.is_locked());
+        Self { shape: shape.id(), field: Field::named(field, false), passes }
     }
 
     fn of(attribute: AttributeView) -> Self {
-        Self { shape: attribute.shape().id(), field: attribute.field().clone() }
+        let passes = attribute.shape().layout().raw().solver().is_locked(attribute.attr());
+        Self { shape: attribute.shape().id(), field: attribute.field().clone(), passes }
     }
 
     /// `None` if a colleague has deleted or locked it.
     fn attribute<'a>(&self, layout: &'a Layout) -> Option<AttributeView<'a>> {
-        layout.shape_with(self.shape)?.attribute(self.field.name()).filter(|it| !it.is_locked())
+        layout
+            .shape_with(self.shape)?
+            .attribute(self.field.name())
+            .filter(|it| self.passes || !it.is_locked())
     }
 
     fn write(&self, layout: &Layout, number: i64) -> Option<(String, Value)> {

@@ -54,7 +54,10 @@ impl Offset<'_> {
 
 /// A seat is the offset on the axis that its pipe mainly follows.
 pub fn offset_of(position: AttributeView) -> Option<Offset> {
-    let (constraint, _) = position.derivation().next().filter(|(first, _)| first.adjustable() == 1)?;
+    let (constraint, _) = position
+        .derivation()
+        .next()
+        .filter(|(first, _)| first.adjustable() == 1 && loft_authoring::wanted_by(first).is_none())?;
     let rider = position.shape();
     let attribute = constraint.terms().find(|term| {
         term.shape().slot() == rider.slot() && matches!(term.field(), Field::Number(_)) && !term.is_locked()

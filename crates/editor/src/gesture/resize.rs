@@ -1,5 +1,6 @@
 //! Dragging a box's handle or a pipe's end.
 
+use loft_authoring::Levers;
 use loft_layout::{AttributeView, Layout, Reach, ShapeView, Value};
 use serde::{Deserialize, Serialize};
 
@@ -97,19 +98,20 @@ impl Resize {
             room: [ANYWHERE; 2],
             loose_end: None,
         };
-        let mut reach = layout.reach();
+        let (mut reach, mut levers) = (layout.reach(), Levers::new(layout));
+        let is_held = |it: AttributeView| it.is_locked() && !Levers::new(layout).goes_through(it);
         for axis in AXES.into_iter().filter(|&axis| handle.0[axis as usize] != Side::Middle) {
             let high = handle.0[axis as usize] == Side::High;
             let (position, size) = axis.pick(("x", "w"), ("y", "h"));
             let main = if figure.symbol == Symbol::Pipe { end_field(axis, high) } else { size };
             let Some(attribute) = shape.attribute(main) else { continue };
-            if attribute.is_locked() {
+            if is_held(attribute) {
                 plan.locked[axis as usize] = Some(attribute.name());
                 continue;
             }
-            reach.add(attribute);
+            reach.add(levers.lever_of(attribute).unwrap_or(attribute));
             let edge =
-                shape.attribute(position).filter(|edge| !high && edge.is_locked() && !reach.contains(*edge));
+                shape.attribute(position).filter(|edge| !high && is_held(*edge) && !reach.contains(*edge));
             if let Some(edge) = edge {
                 plan.locked[axis as usize] = Some(edge.name());
                 continue;
@@ -129,13 +131,13 @@ impl Resize {
             };
             add(main, if high || figure.symbol == Symbol::Pipe { 1 } else { -1 });
             // The position is written only if the edge that is not being dragged would otherwise shift.
-            if let Some(attribute) = shape.attribute(position).filter(|attribute| !attribute.is_locked())
+            if let Some(attribute) = shape.attribute(position).filter(|&it| !is_held(it))
                 && (!high || reach.contains(attribute))
             {
-                reach.add(attribute);
+                reach.add(levers.lever_of(attribute).unwrap_or(attribute));
                 add(position, i64::from(!high));
             }
-            let computed = shape.attribute(position).filter(|it| it.is_locked() && reach.contains(*it));
+            let computed = shape.attribute(position).filter(|&it| is_held(it) && reach.contains(it));
             plan.levers.extend(computed.and_then(|it| Lever::of_rider(it, attribute, axis, high)));
         }
         if figure.symbol == Symbol::Pipe {

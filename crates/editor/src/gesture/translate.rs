@@ -3,6 +3,7 @@
 //! Until the [end](super::landing), one write is enough for all that is tied together. A shape that rides on another is moved through its offset,
 //! unless what it rides on is selected too: then it moves, or stays, with that.
 
+use loft_authoring::Levers;
 use loft_layout::{AttributeView, Layout, Placed, Reach, Request, ShapeView, Value};
 
 use super::Target;
@@ -70,14 +71,15 @@ impl Translation {
         let mut plan = Self { levers, passengers, bounds, locked, left, room: [ANYWHERE; 2] };
         let [mut reach, mut tied, mut carried] = [(); 3].map(|()| layout.reach());
         let (mut riders, mut held, mut holds) = (Vec::new(), Vec::new(), layout.holds());
+        let mut levers = Levers::new(layout);
         let positions = shapes.iter().flat_map(ShapeView::attributes);
         let positions = positions.filter_map(|it| Some((it, axis_of(it.field().name())?)));
         for (position, axis) in positions.filter(|(_, axis)| axes.contains(axis)) {
-            if !position.is_locked_by(&mut holds) {
+            if !position.is_locked_by(&mut holds) || levers.goes_through(position) {
                 // For one shape, writing every position is cheaper than finding out which are tied.
                 let (ties, is_lever) = (tied.ties(), shapes.len() == 1 || tied.add_tied(position));
                 if is_lever {
-                    reach.add(position);
+                    reach.add(levers.lever_of(position).unwrap_or(position));
                 }
                 if let Value::Number(start) = position.value() {
                     let list = if is_lever { &mut plan.levers } else { &mut plan.passengers };
@@ -157,12 +159,15 @@ impl Translation {
         moved.filter_map(|lever| lever.target.write(layout, lever.at(delta))).collect()
     }
 
-    /// The same, if there are any and it has made each before.
+    /// The same, if there are any, it has made each before, and none goes through.
     pub fn writes_again(&self, layout: &Layout, made: Point, delta: Point) -> Option<Vec<Placed>> {
         let mut values = Vec::with_capacity(self.levers.len());
         for lever in &self.levers {
             if delta[lever.axis] != made[lever.axis] && lever.target.attribute(layout).is_some() {
-                values.push(lever.has_written.then(|| lever.target.placed(lever.at(delta)))?);
+                values.push(
+                    (lever.has_written && !lever.target.passes)
+                        .then(|| lever.target.placed(lever.at(delta)))?,
+                );
             }
         }
         (!values.is_empty()).then_some(values)

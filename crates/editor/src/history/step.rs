@@ -161,6 +161,7 @@ impl Step {
                 | Request::Loosen
                 | Request::RecordOrder { .. }
                 | Request::TurnOn(_)
+                | Request::Verbatim
                 | Request::TakeBack { .. }
                 | Request::Freeze { .. }
                 | Request::Thaw { .. }
@@ -168,7 +169,11 @@ impl Step {
                 | Request::Post { .. }
                 | Request::Unpost { .. }
                 | Request::Close { .. } => {}
-                Request::Move { .. } | Request::Place { .. } | Request::Batch(_) | Request::Import(_) => {
+                Request::Move { .. }
+                | Request::Restate { .. }
+                | Request::Place { .. }
+                | Request::Batch(_)
+                | Request::Import(_) => {
                     unreachable!("the editor makes flat batches of sets")
                 }
             }

@@ -108,6 +108,7 @@ impl Editor {
         edit.extend(writes.map(|it| Request::Close { key: Key::Work(it), closing: Closing::Restored }));
         let request = Request::Batch(edit);
         let request = crate::facing::with_facings(host.layout(), &request).unwrap_or(request);
+        let request = crate::relations::spelled_out(host, &request)?;
         let notes = Step::before(host.layout(), &request);
         let sight = step.sight.clone().widened(&self.writers);
         self.edit_as(host, &request, role, Some(sight), Some(notes))?;

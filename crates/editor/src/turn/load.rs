@@ -10,9 +10,10 @@ fn is_position(term: &AttributeView) -> bool {
     axis_of(term.field().name()).is_some()
 }
 
-/// The shapes whose positions a constraint may compute.
+/// The shapes whose positions a constraint may compute. What a bound pushes does not hang on it.
 fn movable<'a>(tie: &ConstraintView<'a>) -> impl Iterator<Item = ShapeView<'a>> + use<'a> {
-    tie.terms().take(tie.adjustable()).filter(is_position).map(|term| term.shape())
+    let adjustable = if loft_authoring::wanted_by(tie).is_some() { 0 } else { tie.adjustable() };
+    tie.terms().take(adjustable).filter(is_position).map(|term| term.shape())
 }
 
 /// Whether a shape is piping or rides on another, and is free to go.

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use loft_authoring::{bounds_of, enforcer_of, keeper_of, relating, wanted_by};
 use loft_layout::{
     ConstraintView, Id, Layout, Request, ShapeView, Successor, Value, attribute_name, attributes_in,
     split_attribute,
@@ -101,6 +102,19 @@ impl Plan {
             }
         }
         let (mut definitions, mut rules) = (Vec::new(), Vec::new());
+        // Bounds are lifted while the shapes move, and then get new formulas.
+        let enforcers = shapes.iter().flat_map(ShapeView::checks).filter_map(|it| enforcer_of(&it));
+        let formulas = enforcers.chain(ties.values().copied()).filter(|it| wanted_by(it).is_some());
+        let mut bounds = Vec::new();
+        for (id, formula) in BTreeMap::from_iter(formulas.map(|it| (it.id(), it))) {
+            ties.remove(&id);
+            plan.edit.push(Request::Remove { constraint: formula.name().into() });
+            for (check, kept) in bounds_of(&formula) {
+                retired.insert(check.id());
+                plan.edit.push(Request::Uncheck { check: check.name().into() });
+                bounds.push(plan.turned_bound(relating(&kept, &check.name())));
+            }
+        }
         for tie in ties.values() {
             match plan.redefinition(tie) {
                 None => plan.moor(tie),
@@ -130,7 +144,18 @@ impl Plan {
         // A new definition would compute its follower. This has each flow as the old one did.
         let flows = setting(sources).filter(|_| !plan.restated.is_empty());
         plan.edit.extend(flows.into_iter().flat_map(|it| [Request::Incidental, it]));
+        plan.edit.extend(bounds);
         plan
+    }
+
+    /// A mooring stays as it is.
+    fn turned_bound(&self, mut bound: Request) -> Request {
+        if let Request::Restate { eq, computes, .. } = &mut bound
+            && let Some(turned) = self.restate(eq)
+        {
+            (*eq, *computes) = (turned, computes.as_ref().map(|it| self.rename(it)));
+        }
+        bound
     }
 
     fn successor(&self, shape: &str, field: &str) -> Option<Successor> {
@@ -178,6 +203,8 @@ impl Plan {
 
     fn redefinition(&self, tie: &ConstraintView) -> Option<Request> {
         let Request::Define { constraint, eq, adjust, computes } = definition_of(tie) else { return None };
+        // What it restates may name more shapes than it does.
+        keeper_of(tie).map_or(Some(String::new()), |(check, _)| self.restate(&check.rule()))?;
         let eq = self.restate(&eq)?;
         let eq = if self.rounds_wrongly(tie) && Rule::of(&eq).is_none() { rounding_down(&eq)? } else { eq };
         let adjust = adjust.map(|list| list.iter().map(|it| self.rename(it)).collect());

@@ -24,6 +24,8 @@ mod namesakes;
 mod order;
 mod piping;
 mod problems;
+mod relating_together;
+mod relations;
 mod replacing;
 mod restoring;
 mod scene;

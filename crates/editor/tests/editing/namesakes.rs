@@ -135,7 +135,7 @@ fn a_constraint_that_was_turned_down_is_offered_again_on_its_own_shape() {
         }
         assert!(!is_rejected || ana.define("B.y = A.y"));
         assert!(ben.define("T.y = A.y"));
-        assert_eq!(ben.define("B.y = T.y"), is_rejected);
+        assert_eq!(ben.define(if is_rejected { "B.y = T.y" } else { "B.y := T.y" }), is_rejected);
         meet(&mut ana, &mut ben);
         assert_eq!(ben.call(op, json!({"index": 0})), true, "{op}");
         assert_eq!((all(&ben, "tank", "y"), ben.mm(["B.y"])), (vec![5000.0, 0.0], [0.0]), "{op}");

@@ -294,14 +294,11 @@ fn a_resize_stops_at_zero_and_a_negative_size_is_refused() {
 #[test]
 fn checks_are_typed_offered_shown_and_removed() {
     let mut desk = Desk::boxes(&[(0, 0), (200, 0), (400, 0)], &["B.y = A.y", "C.y = B.y"]);
-    assert_eq!(
-        desk.call("previewEquation", json!({"eq": "B.x >= A.right + 600 mm"}))["refused"],
-        "inequality"
-    );
-    assert!(desk.define("B.x >= A.right + 600 mm"));
+    assert_eq!(desk.call("previewEquation", json!({"eq": "abs(B.x) >= 600 mm"}))["refused"], "inequality");
+    assert_eq!(desk.call("addCheck", json!({"rule": "B.x >= A.right + 600 mm"})), true);
     assert_eq!((desk.mm(["B.x"]), desk.wrongs()), ([200.0], vec!["Broken: B.x >= A.right + 600".into()]));
 
-    assert!(!desk.define("C.y = A.y"));
+    assert!(!desk.define("C.y := A.y"));
     assert_eq!(desk.problem()["check"], "C.y = A.y");
     assert_eq!((desk.run("watch"), desk.problem(), desk.wrongs().len()), (json!(true), Json::Null, 1));
     assert!(!desk.define("A.x >= Z.x") && desk.problem()["check"].is_null());

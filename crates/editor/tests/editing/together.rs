@@ -50,7 +50,8 @@ fn a_paste_moves_nothing_apart_whatever_its_equations_say_of_the_origin() {
     let fields = ["x", "y", "w", "h"];
     for (eq, spelled) in equations {
         let mut desk = Desk::boxes(&[(130, 70), (500, 0)], &[eq]);
-        assert!(desk.define(&format!("B.x + A.x >= {} - 1", desk.mm(["A.x", "B.x"]).iter().sum::<f64>())));
+        let rule = format!("B.x + A.x >= {} - 1", desk.mm(["A.x", "B.x"]).iter().sum::<f64>());
+        assert_eq!(desk.call("addCheck", json!({"rule": rule})), true);
         desk.select(&["A", "B"]);
         let (clip, bounds) = (desk.run("copy"), desk.run("overlay")["bounds"].take());
         let middle = |axis: usize| {

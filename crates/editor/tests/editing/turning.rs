@@ -188,7 +188,7 @@ fn plants_that_the_tools_drew_come_round_exactly() {
             );
         }
         let [a, b] = [&centres[0].0, &centres[3].0];
-        desk.define(&format!("{b}.x >= max({a}.right, {a}.cx + 7) + 20"));
+        desk.call("addCheck", json!({"rule": format!("{b}.x >= max({a}.right, {a}.cx + 7) + 20")}));
         desk.define(&format!("{b}.y = {a}.bottom + 300 + ({b}.x - {a}.x) / 30"));
         desk.call("selectMatches", json!({"query": "has kind"}));
         assert!(desk.selected().len() > 6);

@@ -1,5 +1,6 @@
 //! Equations: from text to a [`Template`] that many constraints share, and from that to the solver's relation.
 
+mod as_typed;
 mod compile;
 mod formula;
 mod lexer;
@@ -13,6 +14,7 @@ mod template;
 mod turn;
 mod typed;
 
+pub use as_typed::{AsTyped, Kept, Mention, Sense, linear_terms};
 pub(crate) use compile::compile;
 pub use compile::{Form, check_term_count};
 pub use lexer::{attribute_name, split_attribute};

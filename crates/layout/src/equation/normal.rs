@@ -28,7 +28,7 @@ pub struct NormalForm {
 }
 
 /// An equation's tree, with every attribute taken for a number, and the ids of its shapes.
-fn read(eq: &str) -> Option<(Equation, Vec<String>)> {
+pub(super) fn read(eq: &str) -> Option<(Equation, Vec<String>)> {
     let mut shapes: Vec<String> = Vec::new();
     let equation = parse(eq, &tokens(eq).ok()?, |shape, field| {
         let slot = shapes.iter().position(|known| known == shape).unwrap_or_else(|| {

@@ -15,7 +15,9 @@ impl Request {
     /// Whether one of its formulas or checks uses such a function.
     pub fn takes_roots(&self) -> bool {
         match self {
-            Self::Define { eq: text, .. } | Self::Check { rule: text, .. } => takes_a_root(text),
+            Self::Define { eq: text, .. }
+            | Self::Restate { eq: text, .. }
+            | Self::Check { rule: text, .. } => takes_a_root(text),
             Self::Batch(items) => items.iter().any(Self::takes_roots),
             Self::Import(ImportStep::Load(_, load)) => Edit::takes_roots(&load.rehearsed),
             _ => false,

@@ -8,7 +8,7 @@ use std::fmt::Write;
 use loft_solver::{Relation, format_mm};
 use serde::{Deserialize, Serialize};
 
-use super::lexer::{Kind, Token, quoted, sign_in, template_tokens, tokens};
+use super::lexer::{Kind, Token, quoted, template_tokens, tokens};
 use super::parser::{Term, parse};
 use crate::bounds::{clipped, clipped_if_any};
 use crate::{Field, Refusal, parse_mm};
@@ -137,11 +137,6 @@ impl<'a> Statement<'a> {
     /// Whether it is a one-way formula.
     pub fn is_one_way(&self) -> bool {
         self.has_symbol(":=")
-    }
-
-    /// Whether `<=` or `>=` stands between its sides.
-    pub fn is_inequality(&self) -> bool {
-        sign_in(&self.tokens).is_some_and(|at| self.tokens[at].is_symbol(&["<=", ">="]))
     }
 
     /// The same as the rule of a check, which has `=` for `:=`.

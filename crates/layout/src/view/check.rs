@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use super::ShapeView;
-use crate::equation::Outcome;
+use crate::equation::{Kept, Outcome};
 use crate::{Id, Layout, Request};
 
 /// One check.
@@ -29,6 +29,16 @@ impl<'a> CheckView<'a> {
         let check = self.layout.checks.get(self.check);
         let template = &check.compiled.template;
         template.fill(self.layout.names_in(template, check.shapes.to_vec()), check.gap)
+    }
+
+    /// The relation that it keeps as that was typed, if it does.
+    pub fn kept(&self) -> Option<Kept> {
+        Kept::of(&self.layout.checks.get(self.check).compiled.keeps.then(|| self.rule())?)
+    }
+
+    /// That relation, or else its rule, as a person would type it.
+    pub fn wording(&self) -> String {
+        super::as_typed(self.kept().map_or_else(|| self.rule(), |it| it.typed.to_string()), self.shapes())
     }
 
     /// The request that adds one like it.
@@ -80,6 +90,12 @@ impl Layout {
             .into_iter()
             .filter(|&check| !self.checks.registry.hidden.contains(check))
             .map(|check| CheckView { layout: self, check })
+    }
+
+    /// Whether any check [keeps a relation](CheckView::kept).
+    #[inline]
+    pub fn has_relations(&self) -> bool {
+        self.checks.keep_relations()
     }
 
     /// How many checks there are.

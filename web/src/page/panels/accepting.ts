@@ -57,6 +57,7 @@ export class Accepting {
           mend: null,
           slope: false,
           order: null,
+          restate: null,
           shapes,
         },
     );

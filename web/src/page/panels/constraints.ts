@@ -18,6 +18,7 @@ const ICONS: Record<Family, Icon> = {
   text: "label-matches-part",
   ride: "attach-label",
   formula: "formula",
+  bound: "at-least",
 };
 
 /** Listeners that pick constraints out on the canvas while the pointer is on an element. */
@@ -28,31 +29,39 @@ export function pointing(constraints: string[]) {
   };
 }
 
-function flow({ computes, from, oneWay, eq }: Constraint): string {
+function flow({ computes, from, oneWay, eq, check }: Constraint): string {
+  if (check !== null) return eq;
   if (!computes) return "Waiting: another constraint is in its way";
   return from ? `${from} → ${computes}${oneWay ? " · one-way" : ""}` : eq;
 }
 
 function words(constraint: Constraint): HTMLElement[] {
-  const { title, pending, broken, computes } = constraint;
+  const { title, pending, broken, computes, check } = constraint;
   return [
     h(
       "span",
       {},
       title,
       pending && h("em", {}, computes ? "Pending" : "Waiting"),
-      broken && h("em", { class: "error" }, "Error"),
+      check !== null && !computes && !pending && !broken && h("em", {}, "Watched"),
+      broken && h("em", { class: "error" }, check === null ? "Error" : "Broken"),
     ),
     h("code", { testid: "constraint-flow" }, flow(constraint)),
   ];
 }
 
+/** Several bounds may share one constraint. */
+function keyOf({ name, check }: Constraint): string {
+  return JSON.stringify([name, check]);
+}
+
 /** Adds a function to `rows` that shows the constraint's latest words and gap. */
 function row(constraint: Constraint, rows: Map<string, (latest: Constraint) => void>): HTMLElement {
-  const { name, family, pending, gap } = constraint;
+  const { name, family, pending, gap, check } = constraint;
   const gapField = field(
     { testid: "constraint-gap", "aria-label": "Gap in millimetres" },
-    (typed) => call("setGap", { constraint: name, typed }),
+    (typed) =>
+      check === null ? call("setGap", { constraint: name, typed }) : call("restate", { check, typed }),
     beginTyping,
   );
   const text = h("div", {});
@@ -63,8 +72,10 @@ function row(constraint: Constraint, rows: Map<string, (latest: Constraint) => v
     gapField.show(latest.gap ?? "");
   };
   show(constraint);
-  rows.set(name, show);
-  const remove = () => call("pointAt", { constraints: [] }).then(() => call("remove", { constraint: name }));
+  rows.set(keyOf(constraint), show);
+  const removal = () =>
+    check === null ? call("remove", { constraint: name }) : call("removeCheck", { check });
+  const remove = () => call("pointAt", { constraints: [] }).then(removal);
   return h(
     "li",
     { testid: "constraint", "data-name": name, "data-pending": String(pending), on: pointing([name]) },
@@ -94,7 +105,7 @@ export function constraintsSection(): HTMLElement {
     section.hidden = !shape || !(shape.constraintCount || isTyping);
     if (!shape) return;
     if (!isTyping) show([shape.constraints, shape.constraintCount]);
-    for (const constraint of shape.constraints) rows.get(constraint.name)?.(constraint);
+    for (const constraint of shape.constraints) rows.get(keyOf(constraint))?.(constraint);
   }
   on("panel", update);
   section.addEventListener("focusout", ({ relatedTarget }) => {

@@ -48,22 +48,23 @@ export function equationBox(): HTMLElement {
     else if (answer.refused === "inequality")
       fill(preview, "A check is watched, and moves nothing · Enter adds it");
     else if (answer.refused)
-      fill(preview, "Tab completes · = pulls both ways · := is one-way · >= and <= are checks");
+      fill(preview, "Tab completes · = pulls both ways · := is one-way · >= and <= push");
     else
       fill(
         preview,
         answer.moving > 0 && `May move up to ${count(answer.moving, "shape")} · `,
-        "Enter adds it",
+        "Enter adds it · Shift+Enter only checks it",
       );
   }
 
   let timesLeft = 0;
 
   /** The answer may come after the user has gone on, and then takes neither their text nor the focus. */
-  async function define(): Promise<void> {
+  async function define(isCheck: boolean): Promise<void> {
     const eq = input.value;
     const leftBefore = timesLeft;
-    if (!eq.trim() || !(await call("define", { eq })) || input.value !== eq) return;
+    const add = () => (isCheck ? call("addCheck", { rule: eq }) : call("define", { eq }));
+    if (!eq.trim() || !(await add()) || input.value !== eq) return;
     input.value = "";
     if (timesLeft === leftBefore) canvas.focus();
     else if (document.activeElement === input) void suggest();
@@ -81,7 +82,7 @@ export function equationBox(): HTMLElement {
   };
   input.onkeydown = (event) => {
     if (choices.press(event, event.shiftKey ? [] : ["Tab"])) return;
-    if (event.key === "Enter") void define();
+    if (event.key === "Enter") void define(event.shiftKey);
     if (event.key === "Escape") {
       input.value = "";
       canvas.focus();

@@ -24,6 +24,8 @@ const OTHERS: [Recipe, string][] = [
   ["attach-pipe", "Attach pipe end"],
   ["attach-label", "Attach label"],
   ["same-size", "Same size"],
+  ["equal-length", "Equal length"],
+  ["at-least", "At least"],
   ["label-matches-part", "Label = part"],
   ["distribute-across", "Distribute across"],
   ["distribute-down", "Distribute down"],

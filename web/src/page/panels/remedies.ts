@@ -1,4 +1,4 @@
-/** The buttons that mend a freeze, a pipe's end, a fitting or an order that is listed as a problem. */
+/** The buttons that mend a freeze, a pipe's end, a fitting, an order or a relation that is listed as a problem. */
 
 import type { Wrong } from "../../model/calls";
 import { canEdit } from "../access/session";
@@ -7,7 +7,7 @@ import { call } from "../worker";
 import { button } from "./dialog";
 import { mendButton } from "./freezes";
 
-export function remedies({ name, end, mend, order }: Wrong): Child {
+export function remedies({ name, end, mend, order, restate }: Wrong): Child {
   if (mend) return h("div", { class: "remedies" }, mendButton(mend));
   if (!canEdit()) return false;
   const offer = (testid: string, text: string, act: () => unknown) =>
@@ -17,6 +17,12 @@ export function remedies({ name, end, mend, order }: Wrong): Child {
       "div",
       { class: "remedies" },
       offer("order-accept", "Keep this order", () => call("acceptOrder", { pipe: order })),
+    );
+  if (restate !== null)
+    return h(
+      "div",
+      { class: "remedies" },
+      offer("relation-restate", "Restate", () => call("restate", { check: restate, typed: null })),
     );
   if (!end) return false;
   const { attribute, isDeclared, touches } = end;

@@ -47,8 +47,8 @@ fn every_way_of_asking_gives_one_list_and_a_check_goes_with_its_shape() {
     assert_eq!(api.get("checks/level"), json!({"check": "level", "rule": "B.y = A.y", "holds": true}));
     assert_eq!(api.get("checks?shape=A&limit=1")["checks"][0]["holds"], false);
 
-    let refusal = here.ask(json!({"op": "define", "constraint": "c", "eq": "A.w <= 90"}), "refused");
-    assert_eq!(refusal["rule"], "A.w <= 90");
+    let refusal = here.ask(json!({"op": "define", "constraint": "c", "eq": "abs(A.w) <= 90"}), "refused");
+    assert_eq!(refusal["rule"], "abs(A.w) <= 90");
     api.edit(json!({"op": "remove", "check": "level"}));
     let history = run(&cluster, "history A --sync");
     assert!(

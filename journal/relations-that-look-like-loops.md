@@ -1,0 +1,61 @@
+# Relations that look like loops, and bounds
+
+## The problem
+
+Six of the first seven relations that a piping lead wanted were refused as cycles, though only equations that must be solved at once are real ones. The `cycle` rule is what makes the plan a function of priorities, so it stays.
+The author restates the equation instead, and sends ordinary definitions, checks and writes. No op, ruling or stored form is new, so all but `P.length` works at level 7.
+
+## What keeps the typed form with its constraint
+
+| option | outcome |
+|---|---|
+| the typed text in the constraint's template | one thing by construction. But a constraint's shapes are those of its terms, and naming the others as terms brings the loop back |
+| the typed form as what undo, paste and export carry, restated each time | an import in another order defines it before a tie that it relied on, and that tie is then refused. An export would not give the same values |
+| a check with the constraint's id | ids part in a paste, a refit and between namesakes, and a script from 0.5.0 may have a constraint and a check under one id |
+| **a check that ends with `0 * (all that the constraint names)`** | chosen. Two constraints in force cannot name just the same attributes, so that finds the partner. Renaming, turning and files carry it with no code of their own, and a deletion on any copy takes the check too |
+
+The price is an ugly rule in an export. Problems and panels show the typed text.
+
+## Finding a form
+
+Substituting back to the sources gives a canonical form, which decides exactly whether an equation holds already or is false. It is a poor constraint: it names whichever attributes lead today, perhaps a frame at the other end of the ship. So the forms that are tried rely on as little as they can:
+
+1. Terms of one body become one term, along the shortest path.
+2. A fitting's place becomes its seat.
+3. Locked terms are put in terms of the nearest free ones.
+4. The newest equation that put two of the terms in one group is removed, and restated after the new one.
+
+The last was not in the design, but without it a Z with equal legs cannot have a leg of 1,500, nor a row a pitch. In 400 random systems of six equations on six boxes, all judged by Cassowary too:
+
+| | restated | hold already | false | sound, and refused |
+|---|---|---|---|---|
+| without step 4 | 607 | 61 | 68 | 901 |
+| with it | 1,097 | 122 | 253 | 145 |
+
+The first row was measured by accident: a test for slopes, meant to leave those alone, is true of any equation along one axis.
+
+Each substitution adds its constraint's worst rounding to the check's slack. Where all is exact the slack is 0.
+
+## Writes that go through
+
+"The oldest source" alone makes a drag alternate between two sources, since each write makes the other the oldest. So the attribute that was asked for is written too, and a source that was last written in the same edit is taken again. That needs no memory in the author, and so serves scripts as well.
+That second write does another job. If a colleague has removed the constraint unheard, it shows, so the move is not lost at all. A write that is no source is named by its own edit, so it brings no false notice.
+
+Several attributes at once are one linear system, by elimination. A lever that a bound stops is passed over for the next, and one that brings the aim no nearer is taken back: without that, a shape that pushed its own other side ran away by twice the drag in each frame.
+
+A row's far pump moves by whole multiples of a micrometre of pitch. Shifting the whole row by the remainder would hit the aim, and was left out: it writes a second source in every frame, and lets the end that should stay creep.
+
+## Bounds
+
+The formula is a function of a body's bound checks and ties, and is worked out again at the end of any edit that takes one of those away. So removing one bound of three, cutting a body in two and tying two into one are one rule. A write past a bound stores where it came to rest, or the pump would follow a retreating bulkhead to a place that nobody saw.
+
+## What went wrong where features met
+
+- **Doing more than a request says broke every planner.** Restores, take-backs and branches put an edit together in parts, and each part was tidied before the next could put its half back. The editor's history missed writes that it had not asked for. Making the expansion idempotent failed twice in the seeded test, on a lever that the second pass chose differently. What worked is one marker, `verbatim`: a request is spelled out once, and from then on means just what it says.
+- Removing a constraint could not remove its check at once, since a mirror replaces the one and may leave the other. It waits for the end of the edit.
+- The seeded test crashed settlement with no relation at fault. Dividing a keep takes back writes, and took a write to `x` in the edit that made its shape for the first value of a further attribute. Removing a tie then tried to drop `x`.
+
+## What is left
+
+- A bound that one person removes while another adds one to the same body stays in the winner's formula, until any bound or tie there is next removed or added.
+- A branch records only the lever of a write that goes through. If the constraint is then removed on it, another attribute may give way than would have live.
