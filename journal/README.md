@@ -189,6 +189,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Clients' records through thin lines, heals and an upgrade](records-through-thin-lines.md)
 - [Trying to break a ring](trying-to-break-a-ring.md)
 - [A reading of the tests that changed for level 8](a-reading-of-the-tests-changed-for-level-8.md)
+- [A second reading, and a trial of the recorded order](a-second-reading-for-level-8.md)
 - [Reading Loft against what it relies on](reading-against-our-dependencies.md)
 - [Where the documents disagreed](where-the-documents-disagreed.md)
 - [Two advisories that come with raft-rs](advisories.md)

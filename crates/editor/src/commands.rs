@@ -197,7 +197,9 @@ impl Editor {
     }
 
     pub(crate) fn delete_marked(&mut self, host: &mut impl Host, mark: u32) -> bool {
-        let leaving = tied_outside(&self.selection.marked(host.layout(), mark));
+        let shapes = self.selection.marked(host.layout(), mark);
+        let (leaving, slots) = (tied_outside(&shapes), shapes.iter().map(|it| it.slot()).collect());
+        self.state_ranks_for_good(host, &slots);
         self.renew_seats_for_good(host, &leaving);
         let shapes = self.selection.marked(host.layout(), mark);
         let requests = Vec::from_iter(in_deleting_order(shapes));

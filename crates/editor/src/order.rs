@@ -185,6 +185,22 @@ impl Editor {
         }
     }
 
+    /// States the ranks of guests that are about to be deleted without their pipes, since a recorded one would not come back with them.
+    pub(crate) fn state_ranks_for_good(&mut self, host: &mut impl Host, leaving: &BTreeSet<u32>) {
+        let layout = host.layout();
+        let piping =
+            leaving.iter().filter_map(|&it| layout.shape_at(it)).filter(|it| it.ends().next().is_some());
+        let mut staying = BTreeSet::new();
+        piping.for_each(|shape| staying.extend(shape.tied_slots().filter(|it| !leaving.contains(it))));
+        let lineups = staying.into_iter().filter_map(|it| layout.shape_at(it)).map(ShapePiping::guests);
+        let guests = lineups.filter(|it| it.len() > 1).flatten();
+        let due = guests.filter(|it| leaving.contains(&it.end.shape().slot()));
+        let values = Vec::from_iter(due.filter_map(|it| ranking(&it, it.rank?)));
+        if !values.is_empty() {
+            self.edit_for_good(host, &Request::Set { values });
+        }
+    }
+
     /// Says that the guests of a pipe are meant to be in the order that they are, or that a fitting is meant to be as it is on its pipe.
     pub(crate) fn accept_order(&mut self, host: &mut impl Host, name: &str) -> bool {
         let Some(shape) = host.layout().shape(name) else { return false };

@@ -374,3 +374,27 @@ fn a_step_that_could_not_be_read_again_is_refused_and_undone() {
     assert_eq!(desk.view.post(&desk.live).unwrap().err().map(|it| it.reason), Some(Reason::Limit));
     assert_eq!(desk.view.layout().shape_count(), 3);
 }
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "in silence")]
+fn a_valve_keeps_the_rank_that_it_had_when_a_branch_tied_it_to_its_pipe() {
+    let mut desk = Desk::on(Layout::new());
+    desk.colleague(
+        r#"{"op":"create","shape":"P","kind":"pipe","x2":1000,"bore":50,"start_open":"a","end_open":"b"}
+        {"op":"create","shape":"R","kind":"pipe","x1":600,"x2":600,"y2":500,"start_on":"P","end_open":"c"}
+        {"op":"define","constraint":"c1","eq":"R.y1 = P.y1"}"#,
+    );
+    desk.step(
+        r#"{"op":"create","shape":"V","kind":"valve","w":60,"h":80,"sits_on":"P"}
+        {"op":"define","constraint":"c2","eq":"V.cx := P.x2 - 700"}
+        {"op":"define","constraint":"c3","eq":"V.cy := P.y1"}"#,
+    );
+    assert_eq!(xs(desk.view.layout(), ["V"]), [270]);
+    desk.colleague(r#"{"op":"set","values":{"P.x2":1500}}"#);
+    let questions = desk.questions();
+    desk.publish();
+    assert_eq!(xs(&desk.live, ["V"]), [770]);
+    let problems = loft_piping::LayoutPiping::problems(&desk.live);
+    assert!(questions.len() + problems.len() > 0, "the valve has passed the branch in silence");
+}

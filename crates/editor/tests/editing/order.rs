@@ -43,6 +43,11 @@ impl Desk {
         assert!(listed.iter().all(|it| it["order"].is_string()), "{listed:?}");
         listed.iter().map(|it| it["name"].as_str().unwrap().into()).collect()
     }
+
+    fn assert_valve_is_first_or_listed(&mut self) {
+        let ([valve], [branch]) = (self.of("V", ["cx"]), self.of("R", ["x1"]));
+        assert!(valve < branch || !self.wrongs().is_empty(), "the valve has passed the branch in silence");
+    }
 }
 
 #[test]
@@ -275,4 +280,73 @@ fn a_fitting_keeps_its_recorded_place_when_it_is_tied_again_unless_that_is_to_an
     assert!(desk.wrongs().iter().all(|it| !it.contains("places")), "{:?}", desk.wrongs());
     desk.edit(json!({"op": "set", "values": {"V.dy": -300}}));
     assert!(desk.wrongs().iter().any(|it| it.ends_with("changed places on Q")), "{:?}", desk.wrongs());
+}
+
+#[test]
+fn a_valve_or_a_branch_whose_deletion_is_undone_after_a_colleagues_stretch_keeps_its_rank() {
+    for (deleted, start, wrongs) in [("V", 400, 1), ("R", 500, 1), ("V", -100, 0), ("R", -100, 0)] {
+        let mut ana = two_pipes(&[&OLD_VALVE[..], &OLD_BRANCH].concat());
+        let mut ben = ana.colleague();
+        ana.select(&[deleted]);
+        ana.run("delete");
+        ana.exchange(&mut ben);
+        ben.edit(json!({"op": "set", "values": {"P.x1": start, "P.x2": 1000 + start}}));
+        ana.exchange(&mut ben);
+        ana.run("undo");
+        assert_eq!(ana.wrongs(), ["R and V have changed places on P"][..wrongs], "{deleted} {start}");
+    }
+}
+
+/// A known issue, as are the next three.
+#[test]
+#[should_panic(expected = "in silence")]
+fn so_does_a_valve_that_a_script_has_deleted() {
+    let mut desk = two_pipes(&[&OLD_VALVE[..], &OLD_BRANCH].concat());
+    let pieces = desk.host.layout.shape("V").unwrap().pieces();
+    desk.edit(json!({"op": "delete", "shape": "V"}));
+    desk.edit(json!({"op": "set", "values": {"P.x2": 2000}}));
+    assert_eq!(desk.editor.bring_back(&mut desk.host, &pieces), NOTHING);
+    desk.assert_valve_is_first_or_listed();
+}
+
+#[test]
+#[should_panic(expected = "in silence")]
+fn and_one_that_was_deleted_with_its_pipe() {
+    let tank = [
+        r#"{"shape":"A","kind":"tank","x":1000,"y":-200,"w":400,"h":400}"#,
+        r#"{"constraint":"c4","eq":"P.x2 := A.x"}"#,
+    ];
+    let mut desk = two_pipes(&[&OLD_VALVE[..], &OLD_BRANCH, &tank].concat());
+    desk.edit(json!({"op": "set", "values": {"P.end_open": {"absent": true}}}));
+    assert_eq!(desk.wrongs(), NOTHING);
+    desk.select(&["P", "V", "R"]);
+    desk.run("delete");
+    desk.edit(json!({"op": "set", "values": {"A.x": 2000}}));
+    desk.run("undo");
+    desk.assert_valve_is_first_or_listed();
+}
+
+#[test]
+#[should_panic(expected = "in silence")]
+fn a_branch_with_no_mount_is_watched_as_soon_as_it_has_slid_onto_its_pipe() {
+    let branch = r#"{"shape":"R","kind":"pipe","x1":1600,"x2":1600,"y2":500,"end_open":"vent"}"#;
+    let mut desk = two_pipes(&[&OLD_VALVE[..], &[branch, OLD_BRANCH[1]]].concat());
+    desk.edit(json!({"op": "set", "values": {"R.x1": 600, "R.x2": 600}}));
+    assert_eq!(desk.wrongs(), NOTHING);
+    desk.edit(json!({"op": "set", "values": {"P.x2": 2000}}));
+    desk.assert_valve_is_first_or_listed();
+}
+
+#[test]
+#[should_panic(expected = "in silence")]
+fn a_valve_that_is_cut_into_a_pipe_with_no_tie_is_watched() {
+    let valve = [
+        r#"{"shape":"V","kind":"valve","x":270,"y":-90,"w":60,"h":180,"facing":"right","sits_open":"by others"}"#,
+        r#"{"shape":"A","kind":"tank","y":-900,"w":100,"h":100}"#,
+        r#"{"constraint":"c1","eq":"V.x = A.x + 270"}"#,
+    ];
+    let mut desk = two_pipes(&[&valve[..], &OLD_BRANCH].concat());
+    assert_eq!((desk.cuts("P"), desk.wrongs()), (vec![270.0, 670.0], vec![]));
+    desk.drag(&["A"], [500.0, 0.0]);
+    desk.assert_valve_is_first_or_listed();
 }

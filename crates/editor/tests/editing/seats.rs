@@ -312,3 +312,17 @@ fn so_is_a_pipe_that_ends_deep_in_a_valve_off_its_centre_line_and_a_stub_that_an
     ]);
     assert_eq!(desk.wrongs(), ["S lies over P", "V lies over R, off its centre line"]);
 }
+
+/// A known wait.
+#[test]
+#[should_panic(expected = "Did not redo")]
+fn a_move_that_renewed_a_seat_is_redone_though_a_colleague_has_stretched_the_pipe_since_its_undo() {
+    let mut ana = two_pipes(&OLD_VALVE);
+    let mut ben = ana.colleague();
+    ana.drag(&["V"], [100.0, 0.0]);
+    ana.run("undo");
+    ana.exchange(&mut ben);
+    assert!(ben.set("P", "x2", "2000"));
+    ana.exchange(&mut ben);
+    assert_eq!(ana.run("redo"), json!(null));
+}

@@ -1,0 +1,50 @@
+# A second reading, and a trial of the recorded order
+
+A model that wrote none of these changes read the tests and checkers that changed after `79223ee4`, up to `9d142dc1`. It read the differences, and planted no faults.
+
+## The tests
+
+| change | verdict |
+|---|---|
+| The ruler ends a piece at its pipe's end, and no longer takes a spare flange for one that a pipe starts from | The old one was wrong. Each case still has one right answer |
+| On a slope it lets a gap within 0.0005 mm of 1 mm be a piece or not | Looser, by no more than a rounding |
+| `model::losses` and `Names` pass over recorded ranks | Right, since nobody wrote those. So the simulator says nothing of the order along a pipe |
+| `claims.rs` excuses twins of which only some were belated | Looser. It takes the product's word, which `last_resort_had_cause` checks only against the size of the whole past. It is a known issue, and the final layout is still compared |
+| `inbox.rs` | Stricter, for mendings and for equal writes |
+| Two scenarios raise the level first | Needed, since level 7 now hurries no cut. That a `sync` waits there has a test. Nothing bounds the waits of a failover at level 7 any more |
+| Clock scenarios start four servers for five | Five now pass, in three arrangements. The limit that is left is asserted, which it was not |
+| The simulator shortens the hold of early edits | By the factor that already shortened a copy's wait. A scenario has the real ten minutes |
+| A copy's formulas, in `ends.rs` | They are kept now, and the test checks that they follow. The remark has a case of its own |
+| `a-sync-lets-a-cut-pass-a-cut-off-site.py` is deleted | It was run once more on real servers, and passes. Three scenarios replace it |
+| `planted.rs` | Stricter: it no longer passes over a seed that fails without the planted fault |
+| The promises | Weaker in three places, each stated: a cluster created twice, the ten minutes, and "half or more" for "most" |
+
+Nothing was found that should be put back.
+
+Seed 4352 of `cutting_together` still fails, and the ruler is at fault. The pipe was put on the valve and leads away from its side, so it is in a joint. It ends 0.046 mm inside, and is cut by that much.
+
+## What was said to have no fix
+
+**[A cluster that was created twice](bugs/a-cluster-that-was-created-twice.md): not agreed.** The two runs do look alike to those servers. But the first option in its table ends the case, and costs only time, which we put below a right answer everywhere else. Only the first verdict need wait, since edits are saved without one.
+Where a directory places the servers, each could also claim its first start there, so that a second claim shows the rollback. Neither was tried. It is a choice, and a rare case, but not something that no program can know.
+
+**[Equal writes](bugs/equal-writes-gave-a-false-notice.md#what-is-left-and-why): agreed for today's edits.** The two pairs of runs hold. Edits that said more would end it, so it is rightly still a known issue.
+
+**[Signing out](bugs/signing-out-at-every-address.md#what-is-left): agreed only for a user who is signed in at the missed host alone.** With no arbiter, the page could keep a signed note that is good for nothing but this sign-out, and send it later. That is no way in. The cluster's secret can be fixed, as that entry says.
+
+## The recorded order, on real servers
+
+Imported piping was changed through the client, the commands and Chromium. A crossing was listed after a script's stretch, a typed length, undo and redo, an offline tie, two ties at two sites, a freeze, a published stretch, and a standard that stretched three repeats.
+
+It was silent in four ways. In the first two, a tie is made again on a pipe that has changed, and the rank is recorded afresh from where things then stand.
+
+| how | now |
+|---|---|
+| Delete a valve, a colleague moves its pipe's end, Undo | The editor states the rank before it deletes, as it renews a seat. A deletion by a script, or with the pipe, is a known issue |
+| A script ties a valve in a branch, and the live pipe is stretched | A known issue. The same edit made offline is listed |
+| A branch with no mount slides onto its pipe, and is passed before a server looks | A known issue |
+| A valve that is declared open is cut into a pipe, and follows a tank | A known issue. Cuts go by where things are, and ranks by ties |
+
+One rule would end the first two: a rank travels with whatever makes a tie again, be it a deleted shape's pieces or a branch's step. That needs a spelling for it in requests.
+
+No wrong cut was seen. Functions, repeats with their tags, and the restore of a lost emptying through the client, the command, the API and the browser did as the manual says.
