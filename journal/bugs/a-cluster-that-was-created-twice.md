@@ -12,4 +12,4 @@
 | Note the first start on disk | The rollback takes the note away |
 | Wait longer for the third | It only asks for a longer cut |
 
-It takes a snapshot from between a folder's creation and its first vote, while another server has never been reached. It is stated in the promises. The simulator still makes this fault, and its check was not widened, so that seed fails.
+It takes a snapshot from between a folder's creation and its first vote, while another server has never been reached. I first put it among what no program can know. A second reader objected that the first option ends it and costs only time, so it is a known issue, with `a_cluster_is_created_only_once`. The simulator still makes this fault, and its check was not widened, so that seed fails.

@@ -39,6 +39,23 @@ fn without_the_rule_that_entry_is_lost() {
     assert!(cluster.violation.unwrap().contains("leads without an entry"));
 }
 
+/// A known issue.
+#[test]
+#[should_panic(expected = "leads a term that already had a leader")]
+fn a_cluster_is_created_only_once() {
+    let mut cluster = Cluster::new(&[3], 5);
+    cluster.isolate(0);
+    cluster.run_until(|it| it.leader().is_some()).unwrap();
+    cluster.propose(cluster.leader().unwrap(), 0);
+    cluster.run(200);
+    [1, 2].into_iter().for_each(|server| cluster.crash(server));
+    cluster.servers[1].disk.clear();
+    cluster.start(1, Disk::New);
+    cluster.heal();
+    cluster.run(10_000);
+    assert_eq!(cluster.violation, None);
+}
+
 /// Lets messages pass only within `group`.
 fn connect_only(cluster: &mut Cluster, group: &[usize]) {
     for (from, row) in cluster.cut.iter_mut().enumerate() {
