@@ -29,6 +29,7 @@ paths:
         - $ref: "#/components/parameters/branch"
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/sync"
+        - $ref: "#/components/parameters/without"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -52,6 +53,7 @@ paths:
         - $ref: "#/components/parameters/branch"
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/sync"
+        - $ref: "#/components/parameters/without"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -79,6 +81,7 @@ paths:
         - $ref: "#/components/parameters/branch"
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/sync"
+        - $ref: "#/components/parameters/without"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -102,6 +105,7 @@ paths:
         - $ref: "#/components/parameters/branch"
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/sync"
+        - $ref: "#/components/parameters/without"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -122,6 +126,7 @@ paths:
         - $ref: "#/components/parameters/branch"
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/sync"
+        - $ref: "#/components/parameters/without"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -145,6 +150,7 @@ paths:
         - $ref: "#/components/parameters/branch"
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/sync"
+        - $ref: "#/components/parameters/without"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -165,6 +171,7 @@ paths:
         - $ref: "#/components/parameters/branch"
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/sync"
+        - $ref: "#/components/parameters/without"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -188,6 +195,7 @@ paths:
         - $ref: "#/components/parameters/branch"
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/sync"
+        - $ref: "#/components/parameters/without"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -206,6 +214,7 @@ paths:
         - $ref: "#/components/parameters/problemLimit"
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/sync"
+        - $ref: "#/components/parameters/without"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200": { $ref: "#/components/responses/Problems" }
@@ -311,6 +320,7 @@ paths:
         - { name: note, in: query, description: The reason., schema: { type: string } }
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/sync"
+        - $ref: "#/components/parameters/without"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200": { $ref: "#/components/responses/Accepted" }
@@ -322,6 +332,7 @@ paths:
         - $ref: "#/components/parameters/freeze"
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/sync"
+        - $ref: "#/components/parameters/without"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200": { $ref: "#/components/responses/Accepted" }
@@ -335,6 +346,7 @@ paths:
         - $ref: "#/components/parameters/freeze"
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/sync"
+        - $ref: "#/components/parameters/without"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200": { $ref: "#/components/responses/Accepted" }
@@ -423,6 +435,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/sync"
+        - $ref: "#/components/parameters/without"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -561,6 +574,48 @@ paths:
               schema: { $ref: "#/components/schemas/Draft" }
         default: { $ref: "#/components/responses/Refused" }
 
+  /returns:
+    get:
+      operationId: listReturns
+      summary: The caller's open inbox entries of the kind `release`, as far as this server has heard
+      parameters:
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The entries.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [entries, awaited]
+                properties:
+                  entries: { type: array, items: { $ref: "#/components/schemas/InboxEntry" } }
+                  awaited: { type: boolean, description: Whether a site has yet to return to one of the caller's releases. }
+        default: { $ref: "#/components/responses/Refused" }
+
+  /sync:
+    get:
+      operationId: syncWithout
+      summary: Wait until this server has all that the sites but some have saved, with its verdicts
+      parameters:
+        - $ref: "#/components/parameters/without"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: It has.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [event, without, since, unseen]
+                properties:
+                  event: { const: synced }
+                  without: { type: array, items: { type: string }, description: The sites that it lacks. }
+                  since: { type: object, additionalProperties: { type: string, format: date-time }, description: "For each, since when." }
+                  unseen: { $ref: "#/components/schemas/Unseen" }
+                  goal: { type: string, description: "What `loft client` needs to show the same, in Loft's own form." }
+        default: { $ref: "#/components/responses/Refused" }
+
   /export:
     get:
       operationId: exportLayout
@@ -580,6 +635,7 @@ paths:
           in: query
           description: If false, give what this server has now, without waiting for other sites, verdicts or settlement.
           schema: { type: boolean, default: true }
+        - $ref: "#/components/parameters/without"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -589,6 +645,7 @@ paths:
             Loft-Left-Out:
               description: How many shapes a drawing leaves out, since their place or size is an error.
               schema: { type: integer }
+            Loft-Without: { description: "The sites that it lacks, since when, and the unseen work that it leaves out.", schema: { type: string } }
             Loft-Shortfall: { description: "What else it lacks, if anything.", schema: { type: string } }
           content:
             "*/*": {}
@@ -612,6 +669,7 @@ paths:
           in: query
           description: Whether to wait for every site. The default is true, unless `release` is given.
           schema: { type: boolean }
+        - $ref: "#/components/parameters/without"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -619,6 +677,7 @@ paths:
           headers:
             Loft-Shapes: { description: How many shapes were counted., schema: { type: integer } }
             Loft-Note: { description: "A sentence about a name in the query that is perhaps misspelt.", schema: { type: string } }
+            Loft-Without: { description: "The sites that it lacks, since when, and the unseen work that it leaves out.", schema: { type: string } }
             Loft-Shortfall: { description: "What it lacks, if anything.", schema: { type: string } }
           content:
             text/csv: {}
@@ -698,6 +757,7 @@ paths:
       summary: The layout in Loft's own compact form, which `loft export` writes its file from
       description: It waits for every site, and the server checks its layout first. The timeout is for that wait alone.
       parameters:
+        - $ref: "#/components/parameters/without"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -823,7 +883,7 @@ paths:
       operationId: createRelease
       summary: Release the layout with every edit saved so far
       description: |
-        Needs the editor role, and a majority of the servers at every site. It takes a few seconds. It is refused with 409
+        Needs the editor role, and a majority of the servers at every site but those in `without`. It takes a few seconds. It is refused with 409
         `problems` while a problem is not in `accept`, or `error_value` if one of those is an error value. It is refused
         with 409 `exists` if the name is taken, as it is after a lost answer, and with 409 `empty` if no shape matches `where`.
       parameters:
@@ -841,6 +901,7 @@ paths:
                 note: { type: string, maxLength: 500 }
                 where: { type: string, maxLength: 2000, description: "A query. Only its shapes are released, and only their problems count." }
                 accept: { type: array, items: { type: string }, description: The names of problems to release with. }
+                without: { type: array, items: { type: string }, description: The sites not to wait for. }
       responses:
         "200":
           description: The release.
@@ -1140,6 +1201,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/sync"
+        - $ref: "#/components/parameters/without"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -1289,6 +1351,13 @@ components:
       in: query
       description: First wait for all that any site has saved, with its verdicts and corrections. Shapes and values are then settled ones.
       schema: { type: boolean, default: false }
+    without:
+      name: without
+      in: query
+      description: |
+        Sites, with commas between. First wait for all that the others have saved, and go by the priority order of that. The answer then has
+        `without`, `since` and `unseen`, as a release does. It is refused with 409 `indispensable` unless the others have most of the servers.
+      schema: { type: string }
     timeout:
       name: timeout_ms
       in: query
@@ -1401,7 +1470,7 @@ components:
               reason:
                 enum: [malformed, limit, sign_in, forbidden, unknown, duplicate, locked, cycle, conflict, displaced, busy,
                        changed, deleted, exists, problems, error_value, damaged, mismatch, unusable, unavailable, timeout,
-                       frozen, missing, early, gap, empty, read_only, cut_off]
+                       frozen, missing, early, gap, empty, read_only, cut_off, indispensable]
               message: { type: string }
               constraint: { type: string, description: The definition at fault. }
               freeze: { type: string, description: The freeze that is in the way. }
@@ -1417,6 +1486,7 @@ components:
                 description: For a release, the first 1,000 problems that were not accepted.
                 items: { $ref: "#/components/schemas/Problem" }
               count: { type: integer, description: How many problems were not accepted. }
+              absent: { type: array, items: { type: string }, description: "After a timeout, the sites that `without` could name." }
               imported: { const: true, description: An earlier try of this import was carried out. }
               rejected: { type: array, items: { type: string }, description: Why that try's constraints were rejected. }
 
@@ -1556,7 +1626,11 @@ components:
       description: All that one person lost to one other on one shape, or one rejection or renaming.
       required: [kind, entries]
       properties:
-        kind: { enum: [overridden, overwrote, rejected, renamed, breach, late, mention] }
+        kind: { enum: [overridden, overwrote, rejected, renamed, breach, late, mention, release] }
+        release: { type: string, description: "The caller's release that was made `without` sites which are back. Their edits changed its `shapes`." }
+        without: { type: array, items: { type: string } }
+        count: { type: integer, description: "How many of its shapes they changed or deleted, of which `shapes` has the first." }
+        added: { type: integer, description: How many shapes they added. }
         branch: { type: string, description: "The branch that `late` work has opened again. That has no `entries`: publish or discard it." }
         thread: { type: string, description: "A mention's thread. It also has that thread's `on`, and the fields of its comment." }
         freeze: { type: string, description: "The caller's freeze that is rejected or in breach. A breach has no `entries`: draft `restore` to mend it." }
@@ -1746,6 +1820,17 @@ components:
           additionalProperties: false
 
     ReleaseName: { type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$", description: Case does not matter. }
+    Unseen:
+      type: array
+      description: The saved edits that rest on an absent site's, and are left out, by user.
+      items:
+        type: object
+        required: [user, edits, shapes, more]
+        properties:
+          user: { type: string }
+          edits: { type: integer }
+          shapes: { type: array, items: { type: string }, description: "The first shapes that they make, set, tie or delete." }
+          more: { type: integer, description: How many more shapes there are. }
     Release:
       type: object
       required: [name, note, user, time, sites, digest, state, shapes, constraints]
@@ -1759,6 +1844,9 @@ components:
         exact: { type: boolean, description: "Without it, the release is older than 0.5.0, and its query rounds a text to 0.001 to compare it with a number." }
         allowances: { type: boolean, description: "Without it, the release is older than 0.6.0, and its bills have no column of that name." }
         doubt: { type: string, description: A sentence about a name in that query that was perhaps misspelt. }
+        without: { type: array, items: { type: string }, description: The sites that it lacks. }
+        since: { type: object, additionalProperties: { type: string, format: date-time }, description: "For each, since when." }
+        unseen: { $ref: "#/components/schemas/Unseen" }
         digest: { type: string, description: The BLAKE3 hash of its layout file. }
         state: { type: string, description: "The hash of its whole state, priorities included." }
         shapes: { type: integer }

@@ -149,3 +149,37 @@ scenario("a release that the browser asks for twice is said to be made", { layou
   await ann.enter("release-name", "r1");
   await ann.says("release-progress", /already/);
 });
+
+scenario(
+  "releases and exports without a site that is away, and tells of its return",
+  { layout },
+  async (scene) => {
+    const { ann, cluster, openTab } = scene;
+    const cy = await openTab(2);
+    cluster.cut(["c", "a"], ["a", "c"], ["c", "b"], ["b", "c"]);
+    await cy.is("cut-off");
+    await cy.move("C", [50, 0]);
+    await ann.choose("export");
+    await ann.the("export-go").click();
+    await ann.says("export-go", /^Export without site c$/);
+    const [file] = await Promise.all([ann.page.waitForEvent("download"), ann.the("export-go").click()]);
+    assert.match(readFileSync(await file.path(), "utf8"), /<title>without site c since 20/);
+
+    await ann.choose("releases");
+    await ann.enter("release-name", "rev-A");
+    await ann.says("release-make", /^Release without site c$/);
+    await ann.the("release-make").click();
+    await ann.says("release-without", /^Made without site c, away since /);
+    await ann.page.keyboard.press("Escape");
+
+    cluster.cut();
+    await ann.says("losses-open", /1 release affected/);
+    await ann.the("losses-open").click();
+    await ann.says(
+      "loss",
+      /Site c is back, and the returning edits changed 1 of the shapes of release rev-A \(C\)/,
+    );
+    await ann.the("loss-dismiss").click();
+    await becomes(() => ann.the("losses-open").isHidden(), true);
+  },
+);

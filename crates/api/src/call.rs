@@ -8,6 +8,7 @@ use axum::body::Body;
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use loft_access::{Gate, User};
+use loft_exchange::Absence;
 use loft_query::Query;
 use tokio::time::{Instant, timeout_at};
 
@@ -27,6 +28,10 @@ pub struct Call {
     pub user: User,
     /// The edit that it has waited for.
     pub(crate) after: Option<crate::draft::EditId>,
+    /// The sites that it does without, once that has been taken.
+    pub without: Vec<String>,
+    /// What the layout then lacked.
+    pub(crate) absence: Absence,
     /// The parameters that have not been taken yet.
     query: Vec<(String, String)>,
     deadline: Instant,
@@ -42,6 +47,8 @@ impl<S: Sync> FromRequestParts<S> for Call {
         let mut call = Self {
             user,
             after: None,
+            without: Vec::new(),
+            absence: Absence::default(),
             query: query.into_owned().collect(),
             deadline: Instant::now(),
             has_stated_deadline: false,
@@ -96,6 +103,14 @@ impl Call {
         let region = self.take_text("region")?.map(|text| text.parse()).transpose();
         let region = region.map_err(|cause| Problem::malformed(format!("region: {cause}")))?;
         Ok(Query::within(self.take_where()?, region))
+    }
+
+    /// Takes `without`, unless it has been.
+    pub fn take_without(&mut self) -> Result<(), Problem> {
+        let names = |text: &str| text.split(',').map(|it| (!it.is_empty()).then(|| it.into())).collect();
+        let sites: Option<Vec<String>> = self.take("without", "the names of sites, with commas", names)?;
+        self.without.extend(sites.into_iter().flatten());
+        Ok(())
     }
 
     /// Takes a parameter that is `true` or `false`.

@@ -14,7 +14,7 @@ use axum::response::{IntoResponse, Response};
 use futures_util::StreamExt;
 use loft_access::Role;
 use loft_exchange::{
-    Bill, Choices, ExportOptions, Exported, Format, ImportOptions, Incoming, Report, Shortfall, Stock,
+    Bill, Caveat, Choices, ExportOptions, Exported, Format, ImportOptions, Incoming, Report, Shortfall, Stock,
 };
 use loft_formats::{FormatError, ObjectWriter, edit_json, event};
 use loft_layout::{Layout, Rejection, Size};
@@ -25,9 +25,10 @@ use tokio_util::io::ReaderStream;
 
 use crate::attempts::{IMPORT_WAITS, Intent, Once, Outcome, repeated};
 use crate::call::{Answer, Call};
+use crate::live::Basis;
 use crate::live::Rest;
 use crate::problem::Json;
-use crate::reads::{catch_up, catch_up_settled};
+use crate::reads::{catch_up, catch_up_settled, in_time_for_sites, in_time_on};
 use crate::{Draft, Live, Problem};
 
 /// The export of a ship with as many shapes as a layout can have takes 3.2 GiB.
@@ -71,6 +72,7 @@ pub struct Download {
     media_type: &'static str,
     size_bytes: u64,
     exported: Exported,
+    absence: Option<Caveat>,
 }
 
 impl Download {
@@ -81,7 +83,7 @@ impl Download {
         query: Option<&Query>,
         options: &ExportOptions,
     ) -> Result<Self, Problem> {
-        Self::written(format.name(), format.media_type(), |file| {
+        Self::written(format.name(), format.media_type(), options.absence.clone(), |file| {
             loft_exchange::export_with(layout, format, query, options, file)
         })
     }
@@ -90,19 +92,20 @@ impl Download {
     pub fn of_bill(bill: &Bill, stock: &Stock, since: Option<&Stock>) -> Result<Self, Problem> {
         let (extension, media_type) =
             if bill.is_json { ("json", "application/json") } else { ("csv", Format::Csv.media_type()) };
-        Self::written(extension, media_type, |file| bill.write(stock, since, file))
+        Self::written(extension, media_type, stock.absence.clone(), |file| bill.write(stock, since, file))
     }
 
     fn written(
         extension: &'static str,
         media_type: &'static str,
+        absence: Option<Caveat>,
         write: impl FnOnce(&std::fs::File) -> io::Result<Exported>,
     ) -> Result<Self, Problem> {
         let write = || {
             let mut file = tempfile::tempfile()?;
             let exported = write(&file)?;
             let size_bytes = file.stream_position()?;
-            file.rewind().map(|()| Download { file, extension, media_type, size_bytes, exported })
+            file.rewind().map(|()| Download { file, extension, media_type, size_bytes, exported, absence })
         };
         write().map_err(|error| match error.kind() {
             io::ErrorKind::InvalidInput => Problem::malformed(error.to_string()),
@@ -121,8 +124,12 @@ impl Download {
         ];
         let shortfall = self.exported.shortfall.map(|it| [(Shortfall::HEADER, it.to_string())]);
         let note = self.exported.note.map(|it| [(Exported::NOTE_HEADER, it.replace(char::is_control, " "))]);
-        (headers, shortfall, note, body_of(self.file)).into_response()
+        (headers, shortfall, note, header_of(self.absence), body_of(self.file)).into_response()
     }
+}
+
+fn header_of(absence: Option<Caveat>) -> Option<[(&'static str, String); 1]> {
+    absence.map(|it| [(Caveat::HEADER, it.to_string())])
 }
 
 fn body_of(file: std::fs::File) -> Body {
@@ -132,37 +139,59 @@ fn body_of(file: std::fs::File) -> Body {
 pub async fn export(State(live): State<Live>, mut call: Call) -> Result<Response, Problem> {
     let (format, query) = (take(&mut call, "format")?.unwrap_or(Format::Jsonl), call.take_part()?);
     let options = take_export_options(&mut call, live.host.name())?;
-    let write = move |layout: &mut Layout| Download::of(layout, format, query.as_ref(), &options);
+    let write = move |layout: &mut Layout, absence| {
+        Download::of(layout, format, query.as_ref(), &ExportOptions { absence, ..options })
+    };
     Ok(layout_for_export(&live, &mut call, write).await??.send("layout"))
 }
 
 /// Works on a copy of the settled layout that has all that any site has saved and is checked, unless the call says not to wait.
+/// If it does without some sites, `write` is given the words for that.
 pub async fn layout_for_export<T: Send + 'static>(
     live: &Live,
     call: &mut Call,
-    write: impl FnOnce(&mut Layout) -> T + Clone + Send + 'static,
+    write: impl FnOnce(&mut Layout, Option<Caveat>) -> T + Clone + Send + 'static,
 ) -> Result<T, Problem> {
-    let is_synced = catch_up_settled(live, call, true).await?;
+    let basis = catch_up_settled(live, call, true).await?;
     call.allow_for_layout(live).await?;
+    in_time_on(live, call, "the file to be written and checked", with_export(live, &basis, write)).await
+}
+
+async fn with_export<T: Send + 'static>(
+    live: &Live,
+    basis: &Basis,
+    write: impl FnOnce(&mut Layout, Option<Caveat>) -> T + Clone + Send + 'static,
+) -> Result<T, Problem> {
     // The check replays all that is unsettled, which in a partition has no bound.
-    let writing =
-        async { if is_synced { live.with_sound_copy(write).await } else { live.with_copy(write).await } };
-    call.in_time("the file to be written and checked", writing).await
+    match basis {
+        Basis::Settled => live.with_sound_copy(|layout| write(layout, None)).await,
+        _ => live.with_copy_on(basis, |layout, absence| write(layout, absence.caveat())).await,
+    }
 }
 
 /// What `loft export` writes its file from. Only the sync has a time limit, since a layout may have any size.
-pub async fn snapshot(State(live): State<Live>, call: Call) -> Result<Response, Problem> {
-    call.finish_query()?;
-    call.in_time("every site to answer and for settlement", live.await_record(true)).await?;
-    let write = |layout: &mut Layout| {
+pub async fn snapshot(State(live): State<Live>, mut call: Call) -> Result<Response, Problem> {
+    call.take_without().and_then(|()| call.finish_query())?;
+    let (awaited, basis) = match call.without.clone() {
+        sites if sites.is_empty() => ("every site to answer and for settlement", Basis::Settled),
+        sites => ("the other sites to answer", Basis::Without(sites)),
+    };
+    let syncing = async {
+        match &basis {
+            Basis::Without(sites) => live.host.sync_without(sites).await.map(drop),
+            _ => live.await_record(true).await,
+        }
+    };
+    in_time_for_sites(&live, &call, awaited, syncing).await?;
+    let write = |layout: &mut Layout, absence| {
         let (mut file, snapshot) = (tempfile::tempfile()?, layout.snapshot());
         io::Write::write_all(&mut file, &snapshot)?;
-        file.rewind().map(|()| (file, snapshot.len()))
+        file.rewind().map(|()| (file, snapshot.len(), absence))
     };
-    let (file, size_bytes) = live.with_sound_copy(write).await?.map_err(no_room)?;
+    let (file, size_bytes, absence) = with_export(&live, &basis, write).await?.map_err(no_room)?;
     let headers =
         [(CONTENT_TYPE, "application/octet-stream".into()), (CONTENT_LENGTH, size_bytes.to_string())];
-    Ok((headers, body_of(file)).into_response())
+    Ok((headers, header_of(absence), body_of(file)).into_response())
 }
 
 pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap, body: Body) -> Answer {

@@ -81,7 +81,8 @@ pub(crate) async fn make(
         if let loft_layout::Op::Freeze(it) = op { Some(it.frozen().len()) } else { None }
     };
     Ok(Json(
-        event::plain("saved", None)
+        call.absence
+            .add_to(event::plain("saved", None))
             .field("edit", &draft.id.text())
             .optional("shapes", draft.decode().ops.iter().find_map(shapes))
             .optional("left_out", (!left_out.is_empty()).then_some(left_out)),

@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use loft_access::User;
-use loft_layout::{Layout, Writer};
+use loft_exchange::{Absence, Return};
+use loft_layout::{Correction, Layout, Writer};
 use loft_wire::{Dialled, ToCopy, ToServer, Vector};
 
 use crate::Problem;
@@ -17,6 +18,9 @@ pub struct Moment {
     pub time_us: u64,
 }
 
+/// Some items (compact), and the corrections that settlement would make if no others came.
+pub type Goal = (Vector, Vec<Correction>);
+
 /// A server.
 pub trait Host: Send + Sync {
     /// Calls `visit` on the thread of the live layout, once that is solved and holds exactly what is visible now.
@@ -29,6 +33,22 @@ pub trait Host: Send + Sync {
     /// Compares the live layout with what the settled one and the log make it, when the result is first polled. That fails
     /// if it is damaged. It gives false if that cannot be told of all the time since this call.
     fn vouch(&self) -> BoxFuture<'_, Result<bool, Problem>>;
+
+    /// Waits until it shows all that the sites but these have saved by now, with its verdicts.
+    fn sync_without<'a>(&'a self, sites: &'a [String]) -> BoxFuture<'a, Result<Absence, Problem>>;
+
+    /// The same, and gives what a copy needs to show the priority order of all that.
+    fn goal_without<'a>(&'a self, sites: &'a [String]) -> BoxFuture<'a, Result<(Goal, Absence), Problem>>;
+
+    /// One for each release that was made without a site, as far as this server has heard.
+    fn returns(&self) -> Vec<Return>;
+
+    /// The priority order of all that, solved.
+    fn layout_without<'a>(&'a self, sites: &'a [String])
+    -> BoxFuture<'a, Result<(Layout, Absence), Problem>>;
+
+    /// The sites that a sync would wait for now, if it could do without them.
+    fn absent_sites(&self) -> BoxFuture<'_, Vec<String>>;
 
     /// Connects as a copy that has all that is visible, to send the edits of `writer`, if any.
     /// The server welcomes it once it has `needs`.

@@ -22,7 +22,7 @@ use crate::edits::{MAX_EDIT_BYTES, drafted};
 use crate::problem::Json;
 use crate::reads::{DEFAULT_PAGE_ITEMS, MAX_PAGE_ITEMS, PAGE_BYTES, place_text, read_place, take_settling};
 use crate::writers::new_writer;
-use crate::{Live, Problem, comments};
+use crate::{Live, Problem, comments, returns};
 
 /// More entries than this could hold up other requests for longer than cloning the layout does.
 const FEW_ENTRIES: usize = 64;
@@ -39,6 +39,7 @@ async fn read(live: &Live, call: &mut Call) -> Result<Vec<OpenEntry>, Problem> {
 enum Place {
     Breach(Id),
     Late(Id),
+    Release(String),
     /// By the time of the comment, and its thread.
     Mention(Reverse<u64>, String),
     Report(Id, Key, Side),
@@ -51,6 +52,7 @@ impl Place {
         match self {
             Self::Breach(freeze) => place_text(*freeze),
             Self::Late(step) => format!("late-{}", place_text(*step)),
+            Self::Release(name) => format!("release-{name}"),
             Self::Mention(Reverse(time_ms), thread) => format!("mention-{time_ms}-{thread}"),
             Self::Report(_, key, side) => format!("{key}{}", SIDES[*side as usize].1),
         }
@@ -59,6 +61,9 @@ impl Place {
     fn read(text: &str) -> Option<Self> {
         if let Some((time_ms, thread)) = text.strip_prefix("mention-").and_then(|it| it.split_once('-')) {
             return Some(Self::Mention(Reverse(time_ms.parse().ok()?), thread.into()));
+        }
+        if let Some(name) = text.strip_prefix("release-") {
+            return Some(Self::Release(name.into()));
         }
         if let Some(step) = text.strip_prefix("late-") {
             return read_place(step).map(Self::Late);
@@ -81,7 +86,7 @@ pub async fn list(State(live): State<Live>, mut call: Call) -> Answer {
     let from = call.take("from", "the `next` of an earlier page", Place::read)?;
     let limit = call.take_number("limit", 1..=MAX_PAGE_ITEMS)?.unwrap_or(DEFAULT_PAGE_ITEMS) as usize;
     let (entries, user) = (read(&live, &mut call).await?, call.user.author);
-    let mut all = mentions(&live, &call).await?;
+    let (mut all, returns) = (mentions(&live, &call).await?, returns::own(&live, &call));
     let page = live.rehearsing(entries.len() > FEW_ENTRIES, move |layout| {
         let shown = entries.iter().filter(|it| it.shows(layout)).map(|it| (it, false));
         let placed = |it: Report| {
@@ -90,6 +95,8 @@ pub async fn list(State(live): State<Live>, mut call: Call) -> Answer {
         all.extend(Report::gather(shown, layout).into_iter().map(placed).chain(breaches(layout, user)));
         let late = Late::all(layout, |writer| Author::of_writer(writer) == Some(user));
         all.extend(late.map(|it| (Place::Late(it.id()), Listed::Written(it.entry()))));
+        let returns = returns::open_entries(&returns, layout);
+        all.extend(returns.map(|(name, entry)| (Place::Release(name.into()), Listed::Written(entry))));
         all.retain(|(place, _)| Some(place) >= from.as_ref());
         all.sort_by(|a, b| a.0.cmp(&b.0));
         let (mut page, mut size_bytes, mut next) = (Vec::new(), 0, None);
@@ -159,8 +166,12 @@ pub async fn dismiss(
     mut call: Call,
     body: Body,
 ) -> Answer {
-    let (mentions, others): (Vec<_>, Vec<_>) =
+    let (mentions, mut others): (Vec<_>, Vec<_>) =
         named(&call, body).await?.into_iter().partition(|it| Mention::thread_in(it).is_some());
+    let own = returns::own(&live, &call);
+    let told = Vec::from_iter(others.iter().filter_map(|key| returns::dismissal(&own, key)));
+    call.user.require_for_edit(|| told.is_empty())?;
+    others.retain(|key| returns::dismissal(&own, key).is_none());
     let entries = chosen(&live, &mut call, &others).await?;
     let dismissals = comments::read(&live, &call, move |layout, threads, user| {
         let acts =
@@ -169,7 +180,7 @@ pub async fn dismiss(
     });
     let dismissals: Vec<Request> = dismissals.await?;
     let close = |it: &OpenEntry| Request::Close { key: it.entry.key(), closing: it.side.dismissal() };
-    let request = Request::Batch(entries.iter().map(close).chain(dismissals).collect());
+    let request = Request::Batch(entries.iter().map(close).chain(dismissals).chain(told).collect());
     drafted(&seal, &call.in_time(BUSY, live.draft(call.user.author, request)).await?).map(Json)
 }
 

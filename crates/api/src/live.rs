@@ -13,7 +13,7 @@ use bytes::Bytes;
 use futures_util::future::try_join;
 use loft_access::User;
 use loft_authoring::{Authoring, Delivery};
-use loft_exchange::{Incoming, Report};
+use loft_exchange::{Absence, Incoming, Report};
 use loft_layout::{Id, Layout, Refusal, Rejection, Request, Verdict, VerdictState, Writer};
 use loft_record::{Finding, Inbox, OpenEntry};
 use loft_wire::{
@@ -38,6 +38,15 @@ pub(crate) struct Fitted {
     pub import: Result<(Report, Option<(Draft, Rest)>), Problem>,
     /// Whether it does not fit only because the layout has all of it already.
     pub is_met: bool,
+}
+
+/// Which state a read goes by.
+#[derive(PartialEq, Eq)]
+pub(crate) enum Basis {
+    Live,
+    Settled,
+    /// The priority order of all that the sites but these have saved.
+    Without(Vec<String>),
 }
 
 /// What follows an import's first edit.
@@ -106,6 +115,22 @@ impl Live {
         answer.await.map_err(|_| stopped())
     }
 
+    /// Does long work on a clone of what a read goes by, and says what that lacks.
+    pub(crate) async fn with_copy_on<T: Send + 'static>(
+        &self,
+        basis: &Basis,
+        work: impl FnOnce(&mut Layout, &Absence) -> T + Send + 'static,
+    ) -> Result<T, Problem> {
+        match basis {
+            Basis::Without(sites) => {
+                self.on_clone(self.host.layout_without(sites), |layout, absence| work(layout, &absence)).await
+            }
+            _ => {
+                self.with_copy_of(*basis == Basis::Settled, |layout| work(layout, &Absence::default())).await
+            }
+        }
+    }
+
     /// Does long work on a clone of the settled layout, or else of the live one.
     pub(crate) async fn with_copy_of<T: Send + 'static>(
         &self,
@@ -118,7 +143,12 @@ impl Live {
         self.on_clone(self.read_settled(|layout| (layout.clone(), ())), |layout, ()| work(layout)).await
     }
 
-    /// The same for the settled one, but the result is given only once the server has [vouched](Host::vouch) for it.
+    /// A clone of the settled layout.
+    pub async fn settled_copy(&self) -> Result<Layout, Problem> {
+        self.with_copy_of(true, std::mem::take).await
+    }
+
+    /// Does long work on that, but the result is given only once the server has [vouched](Host::vouch) for it.
     pub(crate) async fn with_sound_copy<T: Send + 'static>(
         &self,
         work: impl FnOnce(&mut Layout) -> T + Clone + Send + 'static,

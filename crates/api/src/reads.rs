@@ -4,6 +4,7 @@ use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
+use loft_exchange::Absence;
 use loft_formats::{ObjectWriter, check_json, constraint_json, event, shape_json};
 use loft_layout::{CheckView, ConstraintView, Id, Layout, Reason, ShapeView};
 use loft_piping::{CheckPiping, LayoutPiping};
@@ -12,6 +13,7 @@ use loft_query::Query;
 use crate::branches::on_branch;
 use crate::call::{Answer, Call};
 use crate::draft::EditId;
+use crate::live::Basis;
 use crate::problem::Json;
 use crate::{Live, Problem};
 
@@ -23,15 +25,54 @@ const MAX_PROBLEMS: u64 = 1_000_000;
 
 pub(crate) type Named = Result<Path<(String, String)>, PathRejection>;
 
-/// Waits for what `after` and `sync` ask for. It takes the last of the query.
+/// Waits for what `after`, `sync` and `without` ask for. It takes the last of the query.
 pub async fn catch_up(live: &Live, call: &mut Call) -> Result<(), Problem> {
-    catch_up_by(live, call, false, live.sync()).await.map(drop)
+    call.take_without()?;
+    match call.without.clone() {
+        sites if sites.is_empty() => catch_up_by(live, call, false, live.sync()).await.map(drop),
+        sites => {
+            let mut absence = Absence::default();
+            let syncing = async { live.host.sync_without(&sites).await.map(|it| absence = it) };
+            catch_up_by(live, call, true, syncing).await.map(|_| call.absence = absence)
+        }
+    }
 }
 
-/// The same, for a route that reads the settled layout if it has synced, and says whether it has. So a follower of the feed reads
+/// The same, for a route that reads the settled layout if it has synced, and says which it must. So a follower of the feed reads
 /// nothing that settlement takes back. The route `syncs` unless it is told not to.
-pub(crate) async fn catch_up_settled(live: &Live, call: &mut Call, syncs: bool) -> Result<bool, Problem> {
-    catch_up_by(live, call, syncs, live.await_record(true)).await
+pub(crate) async fn catch_up_settled(live: &Live, call: &mut Call, syncs: bool) -> Result<Basis, Problem> {
+    call.take_without()?;
+    if !call.without.is_empty() {
+        // Its state takes its own sync.
+        catch_up_by(live, call, true, async { Ok(()) }).await?;
+        return Ok(Basis::Without(call.without.clone()));
+    }
+    let is_settled = catch_up_by(live, call, syncs, live.await_record(true)).await?;
+    Ok(if is_settled { Basis::Settled } else { Basis::Live })
+}
+
+/// As [`Call::in_time`], for work that takes a sync. It names the sites that have held that up, and else what was `awaited`.
+pub(crate) async fn in_time_for_sites<T>(
+    live: &Live,
+    call: &Call,
+    awaited: &str,
+    work: impl Future<Output = Result<T, Problem>>,
+) -> Result<T, Problem> {
+    let late = match call.in_time(awaited, work).await {
+        Err(problem) if problem.is_late() => problem,
+        outcome => return outcome,
+    };
+    let absent = live.host.absent_sites().await;
+    let awaited_sites = Vec::from_iter(absent.iter().filter(|site| !call.without.contains(site)).cloned());
+    if awaited_sites.is_empty() {
+        return Err(late);
+    }
+    let advice = awaited.find(". `").map_or("", |at| &awaited[at..]);
+    let message = format!(
+        "timed out waiting for site {}, which is out of reach{advice}",
+        awaited_sites.join(" and site ")
+    );
+    Err(Problem::late(message).with(|event| event.field("absent", &absent)))
 }
 
 /// Says whether it has waited for `syncing`.
@@ -44,13 +85,16 @@ pub(crate) async fn catch_up_by(
     call.after = call.take("after", "the `edit` of a `saved` answer", EditId::read)?;
     let sync = call.take_choice("sync")?.unwrap_or(syncs);
     call.finish_query()?;
+    if !sync && !call.without.is_empty() {
+        return Err(Problem::malformed("`without` is a kind of sync, and cannot go with `sync=false`"));
+    }
     if let Some(EditId { writer, seq }) = call.after {
         let arrival = live.wait_until(move |layout| layout.last_seq(writer) >= seq);
         call.in_time("the edit in `after` to reach this server", arrival).await?;
     }
     if sync {
         let awaited = "every site to answer and for settlement. `sync=false` goes by what this server has";
-        call.in_time(awaited, syncing).await?;
+        in_time_for_sites(live, call, awaited, syncing).await?;
     }
     Ok(sync)
 }
@@ -80,15 +124,33 @@ pub(crate) async fn answer(
     read: impl FnOnce(&Layout) -> Result<ObjectWriter, Problem> + Send + 'static,
 ) -> Answer {
     let branch = call.take_text("branch")?;
-    let is_settled = catch_up_settled(&live, &mut call, false).await?;
+    let basis = catch_up_settled(&live, &mut call, false).await?;
     let reading = async {
-        match branch {
-            None if is_settled => live.read_settled(read).await,
-            None => live.read(read).await,
-            branch => live.with_copy_of(is_settled, move |layout| on_branch(layout, branch, read)?).await,
+        match (branch, &basis) {
+            (None, Basis::Settled) => live.read_settled(read).await,
+            (None, Basis::Live) => live.read(read).await,
+            (branch, _) => {
+                let read = move |layout: &mut _, absence: &Absence| {
+                    Ok(absence.add_to(on_branch(layout, branch, read)??))
+                };
+                live.with_copy_on(&basis, read).await
+            }
         }
     };
-    call.in_time("the layout, which is busy", reading).await?.map(Json)
+    in_time_on(&live, &call, "the layout, which is busy", reading).await?.map(Json)
+}
+
+/// As [`Call::in_time`], for work on what a read goes by.
+pub(crate) async fn in_time_on<T>(
+    live: &Live,
+    call: &Call,
+    awaited: &str,
+    work: impl Future<Output = Result<T, Problem>>,
+) -> Result<T, Problem> {
+    match call.without.is_empty() {
+        true => call.in_time(awaited, work).await,
+        false => in_time_for_sites(live, call, "the other sites' edits to be put in order", work).await,
+    }
 }
 
 /// The same for a read with a query. A slow one works on a clone, so that it holds nobody up.
@@ -102,10 +164,11 @@ async fn answer_query(
         return answer(live, call, move |layout| Ok(read(layout, &query))).await;
     }
     let branch = call.take_text("branch")?;
-    let is_settled = catch_up_settled(&live, &mut call, false).await?;
-    let reading =
-        live.with_copy_of(is_settled, move |layout| on_branch(layout, branch, |it| read(it, &query)));
-    call.in_time("the query to be answered", reading).await?.map(Json)
+    let basis = catch_up_settled(&live, &mut call, false).await?;
+    let reading = live.with_copy_on(&basis, move |layout, absence| {
+        on_branch(layout, branch, |it| absence.add_to(read(it, &query)))
+    });
+    in_time_on(&live, &call, "the query to be answered", reading).await?.map(Json)
 }
 
 pub(crate) fn unknown(what: &str, name: &str) -> Problem {
@@ -136,11 +199,11 @@ pub async fn values(State(live): State<Live>, mut call: Call) -> Answer {
 }
 
 pub async fn digest(State(live): State<Live>, mut call: Call) -> Answer {
-    let is_settled = catch_up_settled(&live, &mut call, false).await?;
+    let basis = catch_up_settled(&live, &mut call, false).await?;
     call.allow_for_layout(&live).await?;
-    let reading = live.with_copy_of(is_settled, |layout| layout.digest());
-    let digest = call.in_time("the layout, which is busy", reading).await?;
-    Ok(Json(event::digest(&digest, None)))
+    let reading =
+        live.with_copy_on(&basis, |layout, absence| absence.add_to(event::digest(&layout.digest(), None)));
+    in_time_on(&live, &call, "the layout, which is busy", reading).await.map(Json)
 }
 
 pub async fn shape(State(live): State<Live>, call: Call, path: Named) -> Answer {
@@ -217,13 +280,11 @@ pub async fn checks(State(live): State<Live>, mut call: Call) -> Answer {
 
 pub async fn problems(State(live): State<Live>, mut call: Call) -> Result<Response, Problem> {
     let listing = ProblemListing::asked_in(&mut call)?;
-    let is_settled = catch_up_settled(&live, &mut call, false).await?;
+    let basis = catch_up_settled(&live, &mut call, false).await?;
     call.allow_for_layout(&live).await?;
-    call.in_time(
-        "the layout, which is busy",
-        live.with_copy_of(is_settled, move |layout| listing.of(layout, layout.problems())),
-    )
-    .await
+    let reading =
+        live.with_copy_on(&basis, move |layout, absence| listing.of(layout, layout.problems(), absence));
+    in_time_on(&live, &call, "the layout, which is busy", reading).await
 }
 
 /// Which of a layout's problems to answer with.
@@ -241,8 +302,9 @@ impl ProblemListing {
     }
 
     /// The answer.
-    pub fn of(self, layout: &Layout, problems: Vec<loft_piping::Problem>) -> Response {
-        Json(event::problems_of(layout, problems, self.query.as_ref(), self.limit, None)).into_response()
+    pub fn of(self, layout: &Layout, problems: Vec<loft_piping::Problem>, absence: &Absence) -> Response {
+        Json(absence.add_to(event::problems_of(layout, problems, self.query.as_ref(), self.limit, None)))
+            .into_response()
     }
 }
 

@@ -8,7 +8,7 @@ use loft_cluster::ClusterFile;
 
 use crate::draft::Seal;
 use crate::oversight::{Users, oversee};
-use crate::{Live, branches, comments, edits, files, freezes, inbox, publishing, reads};
+use crate::{Live, branches, comments, edits, files, freezes, inbox, publishing, reads, returns};
 
 /// It names no address or layout, so it is the same for every cluster, and no secret.
 const DESCRIPTION: &str = include_str!("../openapi.yaml");
@@ -34,6 +34,8 @@ pub fn router(live: Live, cluster: &ClusterFile, others: Router) -> Router {
         .route("/layouts/{layout}/inbox", get(inbox::list))
         .route("/layouts/{layout}/inbox/dismiss", post(inbox::dismiss))
         .route("/layouts/{layout}/inbox/restore", post(inbox::restore))
+        .route("/layouts/{layout}/returns", get(returns::list))
+        .route("/layouts/{layout}/sync", get(returns::sync))
         .route("/layouts/{layout}/comments", get(comments::list).post(comments::draft))
         .route("/layouts/{layout}/freezes", get(freezes::list))
         .route(

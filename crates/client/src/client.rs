@@ -3,6 +3,7 @@
 //! Everything waiting on the sockets is handed over before the copy advances, so a copy that has
 //! fallen behind solves once for all of it, and never takes its own slowness for a silent server.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::future::poll_fn;
 use std::path::PathBuf;
@@ -245,11 +246,27 @@ impl Client {
 
     /// The values of some attributes, with `None` for what is missing. An id means what it would in an [`edit`](Self::edit).
     pub fn get(&mut self, attributes: &[String]) -> Vec<Option<loft_layout::Value>> {
-        let meant = self.given.meant_attributes(&self.copy, attributes);
-        meant
-            .iter()
-            .map(|name| self.layout().get(name).filter(|_| !self.given.doubts(&self.copy, name)))
-            .collect()
+        self.get_from(|layout| Cow::Borrowed(layout), attributes)
+    }
+
+    /// The same, from what `view` makes of the layout.
+    pub fn get_from(
+        &mut self,
+        view: impl FnOnce(&Layout) -> Cow<Layout>,
+        attributes: &[String],
+    ) -> Vec<Option<loft_layout::Value>> {
+        let (meant, layout) = (self.given.meant_attributes(&self.copy, attributes), view(self.layout()));
+        meant.iter().map(|name| layout.get(name).filter(|_| !self.given.doubts(&self.copy, name))).collect()
+    }
+
+    /// What the layout holds of the feed, in compact form.
+    pub fn vector(&self) -> &loft_wire::Vector {
+        self.copy.vector()
+    }
+
+    /// Its cluster, and the site of the node that it last used.
+    pub fn whereabouts(&self) -> (ClusterFile, String) {
+        (self.connector.cluster().clone(), self.node(self.in_use).site.clone())
     }
 
     /// Whether this client and a colleague have each defined a constraint with a verdict's id, so that the id alone does not

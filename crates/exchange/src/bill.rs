@@ -12,7 +12,7 @@ use loft_query::{Matcher, Query};
 
 use crate::allowances::{allowances_of, remark_on};
 use crate::export::parts::{ERROR, guarded, write_rows};
-use crate::{Exported, Imprint, Shortfall, lacks};
+use crate::{Caveat, Exported, Imprint, Shortfall, lacks};
 
 const KEYS: [&str; 3] = ["kind", "part", "bore"];
 const TOTALS: [&str; 2] = ["quantity", "length_mm"];
@@ -21,6 +21,7 @@ const CUTS: [&str; 5] = ["id", "piece", "length_mm", "from_fitting", "to_fitting
 /// What else tells a bill's rows apart. A list with no specification has only the last.
 const DETAILS: [&str; 3] = ["angle_deg", "to_bore", "allowances"];
 const IMPRINTS: [[&str; 2]; 2] = [["release_name", "release_digest"], ["since_name", "since_digest"]];
+const ABSENCES: [&str; 2] = ["made_without", "since_made_without"];
 /// The column that says which shapes a list is of, if not of all.
 const COVERS: &str = "only_where";
 /// The shapes whose shares of a bill are in memory at one time.
@@ -59,6 +60,8 @@ pub struct Stock<'a> {
     pub layout: &'a Layout,
     /// The release that it is.
     pub release: Option<Imprint>,
+    /// The sites that it lacks.
+    pub absence: Option<Caveat>,
     /// The part that was released.
     pub part: Option<&'a Query>,
 }
@@ -148,8 +151,10 @@ impl Bill {
             return Err(format!("a bill is grouped by at most {MOST_GROUPINGS} attributes"));
         }
         let (own, taken) = match listing {
-            Listing::Totals => (&KEYS[..], [&TOTALS[..], &SIDES, IMPRINTS.as_flattened()].concat()),
-            Listing::Cuts => (&KEYS[1..], [&CUTS, IMPRINTS.as_flattened()].concat()),
+            Listing::Totals => {
+                (&KEYS[..], [&TOTALS[..], &SIDES, IMPRINTS.as_flattened(), &ABSENCES].concat())
+            }
+            Listing::Cuts => (&KEYS[1..], [&CUTS, IMPRINTS.as_flattened(), &ABSENCES].concat()),
         };
         let mut keys = Vec::<String>::new();
         for &name in by.iter().chain(own) {
@@ -229,6 +234,13 @@ impl Bill {
                 rows.iter_mut().for_each(|row| row.extend([name, digest].map(|it| Cell::Text(it.clone()))));
             }
         }
+        let absences = sides.map(|side| side.and_then(|it| it.absence.clone()));
+        for (name, absence) in
+            ABSENCES.into_iter().zip(&absences).filter_map(|(name, it)| Some((name, it.as_ref()?)))
+        {
+            columns.push(name);
+            rows.iter_mut().for_each(|row| row.push(Cell::Text(absence.to_string())));
+        }
         if let Some(covers) = Query::of_part(part.cloned(), self.query.clone()) {
             columns.push(COVERS);
             rows.iter_mut().for_each(|row| row.push(Cell::Text(format!("{covers:.MOST_QUOTED$}"))));
@@ -238,6 +250,8 @@ impl Bill {
         output.flush()?;
         let shortfall = (unmeasured > 0).then_some(Shortfall::Unmeasured(unmeasured));
         let shortfall = shortfall.or(unplaced.map(Shortfall::Unplaced));
+        let unsaid = absences.into_iter().flatten().find(|_| rows.is_empty());
+        let shortfall = shortfall.or(unsaid.map(Shortfall::Unsaid));
         let note = self.query.as_ref().and_then(|query| query.doubt(stock.layout));
         let pipes = shapes.iter().copied().filter(|it| it.kind() == PIPE_KIND);
         let note =

@@ -20,6 +20,7 @@
 //! assert!(String::from_utf8(list).unwrap().contains("V1,valve,,,KW-1001,,,10,20,100,60,"));
 //! ```
 
+mod absence;
 mod allowances;
 mod bill;
 mod drawio;
@@ -37,6 +38,7 @@ mod text;
 
 use loft_query::Area;
 
+pub use absence::{Absence, Caveat, Outcome, Return, Unseen};
 pub use bill::{Bill, Listing, Stock};
 pub use export::imprint::Imprint;
 pub use export::parts::Columns;

@@ -60,6 +60,17 @@ impl Layout {
         }
     }
 
+    pub(crate) fn restamp_keeps(&mut self) {
+        self.latest_time = self.last_edits().map(|(.., time_us)| time_us).max().unwrap_or(0);
+        let version = Priority::new(self.latest_time, Priority::MAX_WRITER, Priority::MAX_PART);
+        self.slot_versions.values_mut().for_each(|it| *it = version);
+        let mut empty =
+            Vec::from_iter(self.slot_versions.keys().copied().filter(|&it| self.solver.keep(it).is_none()));
+        empty.sort_unstable();
+        empty.iter().for_each(|&attr| self.set_slot(attr, None));
+        self.drop_unheld(&empty);
+    }
+
     pub(crate) fn wins_slot(&self, attr: Attr, version: Priority) -> bool {
         self.slot_version(attr).is_none_or(|held| version > held)
     }

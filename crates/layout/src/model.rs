@@ -63,6 +63,7 @@ pub fn observe(layout: &Layout) -> Picture {
             .collect(),
         checks: layout
             .checks()
+            .chain(layout.hidden_checks().map(|check| layout.check_at(check)))
             .map(|check| (check.id(), check.shapes().map(|it| it.id()).collect()))
             .collect(),
     }

@@ -245,6 +245,14 @@ impl Layout {
         })
     }
 
+    /// Whether a correction would change a keep.
+    pub fn would_take(&self, crate::Correction { shape, field, slot }: &crate::Correction) -> bool {
+        match self.raw().attr_of(*shape, field).and_then(|attr| self.slot(attr)) {
+            Some(held) => slot.version > held.version && slot.keep != held.keep,
+            None => slot.keep.is_some() && self.shape_with(*shape).is_some(),
+        }
+    }
+
     /// Applies the arbiter's next ruling, after all that it depends on. Returns its verdicts.
     pub fn apply_ruling(&mut self, ruling: &Ruling) -> Vec<Verdict> {
         for &(writer, seq) in &ruling.retired {

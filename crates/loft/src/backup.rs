@@ -19,6 +19,7 @@ use tokio::time::timeout;
 
 use crate::remote::Target;
 use crate::terminal::{exit_status, print, printable, to_the_second};
+use crate::waiting::Without;
 
 /// A server first solves the layout and reads its history. After that, it sends without a pause.
 const STALL: Duration = Duration::from_secs(300);
@@ -41,6 +42,8 @@ enum Action {
         /// Back up every layout. FILE is then a folder, with a backup of each
         #[arg(long, conflicts_with = "layout")]
         all: bool,
+        #[command(flatten)]
+        without: Without,
     },
     /// Check that a backup is whole and that its layout comes to its digest, with no cluster
     Verify {
@@ -79,13 +82,15 @@ pub struct RestoreArgs {
 #[tokio::main]
 pub async fn run(args: Args) -> Result<ExitCode> {
     let manifest = match args.action {
-        Action::Create { target, file, all: true } => return all::create(target, &file).await,
-        Action::Create { target, file, all: false } => {
-            let (backup, kept) = create(target, &file)
+        Action::Create { target, file, all: true, without } => {
+            return all::create(target, &without, &file).await;
+        }
+        Action::Create { target, file, all: false, without } => {
+            let (backup, kept) = create(target, &without, &file)
                 .await
                 .with_context(|| format!("cannot back up to {}", file.display()))?;
             kept.iter().for_each(|kept| eprintln!("loft: the earlier backup is now {}", kept.display()));
-            backup.manifest
+            return print(describe(&backup.manifest)).map(|_| exit_status(backup.manifest.is_as_asked()));
         }
         Action::Verify { file } if list::is_at(&file) => return all::verify(&file).await,
         Action::Verify { file } => verified(&file)?.manifest,
@@ -123,10 +128,12 @@ fn verified(path: &Path) -> Result<Backup> {
 }
 
 /// Also gives the new names of earlier backups.
-async fn create(target: Target, path: &Path) -> Result<(Backup, Vec<PathBuf>)> {
+async fn create(target: Target, without: &Without, path: &Path) -> Result<(Backup, Vec<PathBuf>)> {
     ensure!(!path.exists() || Backup::is_one(path)?, "that file exists, and is not a backup");
     let replacement = Replacement::private(path)?;
-    let mut answer = target.open_for_history().await?.call(|node| node.get("backup")).await?;
+    let remote = target.open_for_history(without).await?;
+    let asking = remote.call(|node| node.get("backup").query(&without.query()));
+    let mut answer = without.explaining(&remote, asking).await?;
     let stopped = "the server stopped sending it";
     while let Some(chunk) = timeout(STALL, answer.chunk()).await.context(stopped)?.context(stopped)? {
         replacement.file().write_all(&chunk)?;
@@ -213,7 +220,9 @@ fn warnings(manifest: &Manifest) -> Vec<String> {
         lines
             .push(format!("WARNING   the server's history lacked {missing} batches; another's may be whole"));
     }
-    if !manifest.has_every_site {
+    if let Some(absence) = manifest.absence().and_then(|it| it.caveat()) {
+        lines.push(format!("WARNING   made {absence}"));
+    } else if !manifest.has_every_site {
         lines.push(
             "WARNING   a site was out of reach or settlement was behind, so the latest edits, releases and users may be missing"
                 .into(),

@@ -9,8 +9,9 @@ use loft_exchange::{Bill, Exported, Listing, Shortfall, Stock};
 
 use crate::export::{Part, layout_from, write_to};
 use crate::release::parse_name;
-use crate::remote::{Target, advising};
+use crate::remote::{Target, advising, caveat_in};
 use crate::terminal::exit_status;
+use crate::waiting::Without;
 
 /// Write the bill of materials or the cut list as CSV. A pipe's length is less the fittings that sit on it
 #[derive(clap::Args)]
@@ -19,7 +20,7 @@ pub struct Args {
     #[command(flatten)]
     target: Target,
     /// Count this release [default: the live layout]
-    #[arg(long, value_name = "NAME", value_parser = parse_name)]
+    #[arg(long, value_name = "NAME", value_parser = parse_name, conflicts_with = "without")]
     release: Option<String>,
     /// Give the difference in quantities from this release
     #[arg(long, value_name = "NAME", value_parser = parse_name, conflicts_with = "cuts")]
@@ -33,11 +34,13 @@ pub struct Args {
     #[command(flatten)]
     part: Part,
     /// Use no cluster, and take the layout from any file that `loft import` reads
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["cluster", "site", "release", "since", "no_sync"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["cluster", "site", "release", "since", "no_sync", "without"])]
     from: Vec<PathBuf>,
     /// Count what this site has now, without waiting for other sites
-    #[arg(long)]
+    #[arg(long, conflicts_with = "without")]
     no_sync: bool,
+    #[command(flatten)]
+    without: Without,
     /// Write JSON
     #[arg(long)]
     json: bool,
@@ -70,7 +73,7 @@ fn count(args: &Args) -> Result<Written> {
         Bill::new(args.part.query(), &args.by.join(","), listing, args.json).map_err(anyhow::Error::msg)?;
     let layout;
     (layout, bill.lacks) = layout_from(&args.from)?;
-    let (stock, mut file) = (Stock { layout: &layout, release: None, part: None }, Vec::new());
+    let (stock, mut file) = (Stock { layout: &layout, release: None, absence: None, part: None }, Vec::new());
     let exported = bill.write(&stock, None, &mut file)?;
     Ok(Written {
         file,
@@ -88,8 +91,13 @@ async fn fetch(args: &Args) -> Result<Written> {
     asked.extend(args.part.query().map(|query| ("where", query.to_string())));
     asked.extend(args.release.clone().map(|name| ("release", name)));
     asked.extend(args.since.clone().map(|name| ("since", name)));
-    let answer = args.target.clone().open().await?.call(|node| node.get("bom").query(&asked)).await;
+    asked.extend(args.without.query());
+    let remote = args.target.clone().open_without(&args.without).await?;
+    let asking = remote.call(|node| node.get("bom").query(&asked));
+    let syncs = !args.no_sync && args.release.is_none();
+    let answer = if syncs { args.without.explaining(&remote, asking).await } else { asking.await };
     let answer = answer.map_err(|error| anyhow!(advising(&error, Some("--no-sync"))))?;
+    caveat_in(&answer).inspect(|absence| eprintln!("loft: made {absence}"));
     let header =
         |name: &str| Some(String::from_utf8_lossy(answer.headers().get(name)?.as_bytes()).into_owned());
     let note = header(Exported::NOTE_HEADER);

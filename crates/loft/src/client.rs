@@ -5,6 +5,7 @@ mod requests;
 mod session;
 mod successor;
 mod withheld;
+mod without;
 
 use std::path::PathBuf;
 use std::process::ExitCode;

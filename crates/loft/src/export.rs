@@ -3,20 +3,20 @@
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use loft_client::{Client, Import, Options};
 use loft_durable::write_over;
-use loft_exchange::{ExportOptions, Exported, Format, Imprint, Paper, Reduction, export_with};
+use loft_exchange::{
+    Caveat, ExportOptions, Exported, Format, Imprint, Paper, Reduction, Shortfall, export_with,
+};
 use loft_formats::Lack;
 use loft_layout::Layout;
 use loft_query::{Area, Query};
-use tokio::time::timeout;
 
-/// After this long, say what the wait is for.
-const QUIET_WAIT: Duration = Duration::from_secs(3);
+use crate::remote::{Remote, Target, caveat_in};
+use crate::waiting::Without;
 
 /// Write the layout, with all that any site has saved, as a layout file, PDF sheets, SVG, DXF, draw.io or CSV.
 #[derive(clap::Args)]
@@ -27,13 +27,15 @@ pub struct Args {
     #[arg(long, value_name = "NAME", conflicts_with = "from")]
     site: Option<String>,
     /// Use no cluster, and take the layout from any file that `loft import` reads. Several are read in turn.
-    #[arg(long, value_name = "FILE", conflicts_with = "cluster")]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["cluster", "without"])]
     from: Vec<PathBuf>,
     #[command(flatten)]
     output: Output,
     /// Write what this site has now, without waiting for other sites, verdicts or settlement.
-    #[arg(long, conflicts_with = "from")]
+    #[arg(long, conflicts_with_all = ["from", "without"])]
     no_sync: bool,
+    #[command(flatten)]
+    without: Without,
 }
 
 /// What to write, and where.
@@ -58,6 +60,8 @@ pub struct Output {
     pub title: Option<String>,
     #[arg(skip)]
     pub release: Option<Imprint>,
+    #[arg(skip)]
+    pub absence: Option<Caveat>,
     /// The fittings that the layout's own files lacked.
     #[arg(skip)]
     pub lacks: Vec<Lack>,
@@ -92,20 +96,36 @@ pub fn run(mut args: Args) -> Result<ExitCode> {
         (layout, args.output.lacks) = layout_from(&args.from)?;
         return args.output.write(&layout);
     }
+    if !args.without.sites.is_empty() {
+        return run_without(args);
+    }
     let cluster = args.cluster.find_now()?;
     let site = args.site.as_deref().unwrap_or(cluster.sites()[0]);
     let runtime = crate::client::runtime()?;
-    let mut client = runtime.block_on(Client::open(&cluster, site, Options::default()))?;
-    runtime.block_on(args.output.entitle(&cluster))?;
     if args.no_sync {
+        let client = runtime.block_on(Client::open(&cluster, site, Options::default()))?;
+        runtime.block_on(args.output.entitle(&cluster))?;
         return args.output.write(client.layout());
     }
-    let layout = runtime.block_on(async {
-        sync(&mut client).await?;
+    let fetching = async {
+        let mut client = Client::open(&cluster, site, Options::default()).await?;
+        args.output.entitle(&cluster).await?;
         client.checked_layout().await
-    })?;
-    drop((client, runtime));
+    };
+    let remote = Remote::open(cluster.clone(), Some(site.into()));
+    let layout = runtime.block_on(args.without.explaining_by(async { remote.await.ok() }, fetching))?;
+    drop(runtime);
     args.output.write(&layout)
+}
+
+#[tokio::main]
+async fn run_without(Args { cluster, site, mut output, without, .. }: Args) -> Result<ExitCode> {
+    let remote = Target::new(cluster, site).open_without(&without).await?;
+    output.entitle(remote.cluster()).await?;
+    let asking = remote.call(|node| node.get("snapshot").query(&without.query()));
+    let answer = without.explaining(&remote, asking).await?;
+    output.absence = caveat_in(&answer);
+    output.write(&Layout::load(&answer.bytes().await?)?)
 }
 
 /// The layout that importing some files gives, and the fittings that they lack.
@@ -146,6 +166,7 @@ impl Output {
         let (format, query) = (self.format()?, self.part.query());
         let options = ExportOptions {
             release: self.release.clone(),
+            absence: self.absence.clone(),
             title: self.title.clone().unwrap_or_default(),
             paper: self.paper,
             scale: self.scale,
@@ -157,6 +178,8 @@ impl Output {
         else {
             return Ok(ExitCode::SUCCESS);
         };
+        let is_unsaid = matches!(shortfall, Some(Shortfall::Unsaid(_)));
+        self.absence.iter().filter(|_| !is_unsaid).for_each(|absence| eprintln!("loft: made {absence}"));
         shortfall.iter().for_each(|shortfall| eprintln!("loft: {shortfall}"));
         if let Some(first) = left_out.first() {
             let count = left_out.len();
@@ -183,13 +206,4 @@ pub fn write_to<T>(
     }
     let place = path.map_or("the layout".into(), |path| path.display().to_string());
     written.map(Some).with_context(|| format!("cannot write {place}"))
-}
-
-async fn sync(client: &mut Client) -> Result<()> {
-    let mut synced = std::pin::pin!(client.sync());
-    if let Ok(result) = timeout(QUIET_WAIT, &mut synced).await {
-        return result;
-    }
-    eprintln!("waiting to hear from every site; --no-sync writes what this site has now");
-    synced.await
 }

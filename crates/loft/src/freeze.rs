@@ -4,12 +4,15 @@ use std::process::ExitCode;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, anyhow};
+use loft_exchange::Absence;
 use loft_link::reqwest::{Method, Url};
 use loft_query::Query;
+use serde::Deserialize;
 use serde_json::Value;
 
 use crate::remote::{Target, advising, each, text};
 use crate::terminal::{exit_status, print, printable, table};
+use crate::waiting::Without;
 
 const PATIENCE_MS: &str = "60000";
 
@@ -32,6 +35,8 @@ pub struct Named {
     name: String,
     #[command(flatten)]
     target: Target,
+    #[command(flatten)]
+    without: Without,
 }
 
 /// List the freezes
@@ -55,13 +60,21 @@ impl Named {
     ) -> Result<(String, Value)> {
         let mut url = Url::parse("loft:/freezes")?;
         url.path_segments_mut().expect("it has a path").push(&self.name).extend(verb);
-        let remote = self.target.open().await?;
-        remote.can_sync().await;
-        let answer = remote.call(|node| {
-            node.request(method.clone(), &url.path()[1..]).query(query).query(&[("timeout_ms", PATIENCE_MS)])
-        });
-        let answer = answer.await.map_err(|error| anyhow!(advising(&error, None)))?;
-        Ok((printable(&self.name).to_string(), answer.json().await?))
+        let (remote, mut waiting) = (self.target.open_without(&self.without).await?, self.without.query());
+        if waiting.is_empty() {
+            self.without.explaining(&remote, remote.can_sync()).await;
+            waiting.push(("timeout_ms", PATIENCE_MS.into()));
+        }
+        let asking =
+            remote.call(|node| node.request(method.clone(), &url.path()[1..]).query(query).query(&waiting));
+        let answer = match self.without.sites.is_empty() {
+            true => asking.await,
+            false => self.without.explaining(&remote, asking).await,
+        };
+        let answer = answer.map_err(|error| anyhow!(advising(&error, None)))?;
+        let answer: Value = answer.json().await?;
+        Absence::deserialize(&answer)?.caveat().inspect(|absence| eprintln!("loft: made {absence}"));
+        Ok((printable(&self.name).to_string(), answer))
     }
 }
 

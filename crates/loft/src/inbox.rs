@@ -126,6 +126,7 @@ fn describe(entry: &Value) -> [String; 3] {
             )
         }
         Some("breach") => format!("{}. `loft mend` repairs it", text(&entry["message"])),
+        Some("release") => text(&entry["message"]),
         Some("late") => format!("{}. Publish or discard it", text(&entry["message"])),
         Some("rejected") if entry["eq"].is_null() => text(&entry["message"]),
         Some("rejected") => format!("{}: {}", text(&entry["eq"]), text(&entry["message"])),

@@ -42,6 +42,7 @@ mod terminal;
 mod token;
 mod up;
 mod user;
+mod waiting;
 
 use std::process::ExitCode;
 

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
-use loft_exchange::Format;
+use loft_exchange::{Format, Return};
 use loft_formats::ObjectWriter;
 use loft_layout::Layout;
 use loft_query::{Matcher, Query};
@@ -18,6 +18,7 @@ use serde_json::json;
 use crate::export::Output;
 use crate::remote::{Remote, Target};
 use crate::terminal::{exit_status, print, printable, table, to_the_second};
+use crate::waiting::Without;
 
 /// Name a settled state for fabrication, and list, export, compare, verify or delete such releases
 #[derive(clap::Args)]
@@ -28,7 +29,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Release the layout with every edit saved so far. It needs every site, and each problem must be accepted
+    /// Release the layout with every edit saved so far. It needs every site but those of --without, and each problem must be accepted
     Create {
         #[command(flatten)]
         target: Target,
@@ -47,6 +48,8 @@ enum Action {
         /// Accept the problems in this file, which `loft problems --json` wrote
         #[arg(long, value_name = "FILE")]
         accept_listed: Option<PathBuf>,
+        #[command(flatten)]
+        without: Without,
         /// Print its record as JSON
         #[arg(long)]
         json: bool,
@@ -108,14 +111,17 @@ pub fn parse_name(name: &str) -> Result<String> {
 #[tokio::main]
 pub async fn run(args: Args) -> Result<ExitCode> {
     match args.action {
-        Action::Create { target, name, note, part, mut accept, accept_listed, json } => {
+        Action::Create { target, name, note, part, mut accept, accept_listed, without, json } => {
             accept.extend(
                 accept_listed.as_deref().map(crate::problems::names_in).transpose()?.into_iter().flatten(),
             );
-            let (remote, wanted) =
-                (target.open().await?, json!({"name": name, "note": note, "where": part, "accept": accept}));
-            let release: Release =
-                remote.call(|node| node.post("releases").json(&wanted)).await?.json().await?;
+            let mut wanted = json!({"name": name, "note": note, "where": part, "accept": accept});
+            if !without.sites.is_empty() {
+                wanted["without"] = json!(without.sites);
+            }
+            let remote = target.open_without(&without).await?;
+            let asking = remote.call(|node| node.post("releases").json(&wanted));
+            let release: Release = without.explaining(&remote, asking).await?.json().await?;
             release.doubt.iter().for_each(|doubt| eprintln!("loft: {doubt}"));
             print(if json { serde_json::to_string(&release)? } else { describe(&remote, &release) })
         }
@@ -144,6 +150,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
             let remote = target.open().await?;
             let (layout, own_format, release) = open(&remote, &name).await?;
             output.entitle(remote.cluster()).await?;
+            output.absence = release.absence.caveat();
             (output.release, output.part.released) = (Some(release.imprint()), release.part);
             if output.format()? == Format::Jsonl {
                 output.format = Some(own_format);
@@ -187,7 +194,7 @@ async fn open(remote: &Remote, name: &str) -> Result<(Layout, Format, Release)> 
 
 fn describe(
     remote: &Remote,
-    Release { name, note, user, time, sites, part, contents, accepted, .. }: &Release,
+    Release { name, note, user, time, sites, part, contents, absence, accepted, .. }: &Release,
 ) -> String {
     let cluster = remote.cluster();
     let mut lines = vec![
@@ -204,6 +211,13 @@ fn describe(
         format!("agreed   at {}", sites.join(", ")),
         format!("open     {}?release={name}", cluster.page_at(&cluster.nodes[0].address)),
     ];
+    lines.extend(
+        absence
+            .since
+            .iter()
+            .map(|(site, time)| format!("without  site {site}, since {} UTC", to_the_second(time))),
+    );
+    lines.extend(absence.unseen.iter().map(|work| printable(&format!("unseen   {work}"))));
     lines.extend(part.iter().map(|part| format!("where    {}", printable(&part.to_string()))));
     lines.extend((!note.is_empty()).then(|| format!("note     {}", printable(note))));
     lines.extend(accepted.iter().map(|it| printable(&format!("accepted {} ({})", it.name, it.message))));
@@ -218,13 +232,18 @@ async fn list(remote: &Remote, json: bool) -> Result<ExitCode> {
     struct Listed {
         releases: Vec<Release>,
         complete: bool,
+        #[serde(default)]
+        returns: Vec<Return>,
     }
     let text = remote.call(|node| node.get("releases")).await?.text().await?;
-    let Listed { releases, complete } = serde_json::from_str(&text)?;
+    let Listed { releases, complete, returns } = serde_json::from_str(&text)?;
     if !complete {
         eprintln!("loft: the server is cut off from the arbiter, so newer releases may be missing");
     }
-    let row = |Release { name, note, user, time, contents, .. }| {
+    let row = |Release { name, note, user, time, contents, absence, .. }| {
+        let lacks =
+            (!absence.without.is_empty()).then(|| format!("[without {}] ", absence.without.join(",")));
+        let note = lacks.unwrap_or_default() + &note;
         [name, to_the_second(&time), user, contents.shapes.to_string(), contents.digest.to_string(), note]
     };
     print(match releases.len() {
@@ -232,5 +251,11 @@ async fn list(remote: &Remote, json: bool) -> Result<ExitCode> {
         0 if complete => "no releases yet; `loft release create` makes one".into(),
         _ => table(["name", "made (UTC)", "by", "shapes", "digest", "note"], releases.into_iter().map(row)),
     })?;
+    if !json {
+        returns
+            .iter()
+            .filter(|it| it.outcome.is_some())
+            .try_for_each(|it| print(printable(&it.to_string())).map(drop))?;
+    }
     Ok(exit_status(complete))
 }

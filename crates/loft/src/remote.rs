@@ -3,14 +3,24 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
-use loft_cluster::{ClusterFile, Role};
+use anyhow::{Result, anyhow, bail};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use loft_cluster::{ClusterFile, Node, Role};
+use loft_exchange::Caveat;
 use loft_link::reqwest::{RequestBuilder, Response};
 use loft_link::{Connector, Endpoint};
 use loft_node::NodeStatus;
 use serde_json::Value;
+use tokio::time::{Instant, timeout_at};
+
+use crate::waiting::Without;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The next server is asked too if one has not answered by then.
+const PROBE_STAGGER: Duration = Duration::from_millis(200);
+/// Once one that serves has answered, the silent ones are waited for only so long.
+const PROBE_GRACE: Duration = Duration::from_millis(700);
 const SYNC_PATIENCE_MS: &str = "15000";
 
 /// Whom to ask.
@@ -34,6 +44,10 @@ impl Target {
         ClusterFile::read(&self.cluster.cluster)
     }
 
+    pub fn new(cluster: crate::chosen::Chosen, site: Option<String>) -> Self {
+        Self { cluster, site }
+    }
+
     pub fn of_layout(&self, layout: &str) -> Self {
         let cluster =
             crate::chosen::Chosen { cluster: self.cluster.cluster.clone(), layout: Some(layout.into()) };
@@ -44,9 +58,14 @@ impl Target {
         Remote::open(self.cluster.find().await?, self.site).await
     }
 
+    /// The same, at another site than some.
+    pub async fn open_without(self, without: &Without) -> Result<Remote> {
+        Remote::choose(self.cluster.find().await?, self.site, without, false).await
+    }
+
     /// The same, but of servers that are as fit it prefers the one whose history has forgotten the least.
-    pub async fn open_for_history(self) -> Result<Remote> {
-        Remote::choose(self.cluster.find().await?, self.site, true).await
+    pub async fn open_for_history(self, without: &Without) -> Result<Remote> {
+        Remote::choose(self.cluster.find().await?, self.site, without, true).await
     }
 }
 
@@ -54,37 +73,60 @@ impl Remote {
     /// A long request cannot tell a frozen server from a busy one, so short ones first find whom to ask first: a
     /// server that has room, serves, has caught up and has an arbiter, or else the nearest to that.
     pub async fn open(cluster: ClusterFile, site: Option<String>) -> Result<Remote> {
-        Self::choose(cluster, site, false).await
+        Self::choose(cluster, site, &Without::default(), false).await
     }
 
-    async fn choose(mut cluster: ClusterFile, site: Option<String>, is_for_history: bool) -> Result<Remote> {
+    pub async fn choose(
+        mut cluster: ClusterFile,
+        site: Option<String>,
+        without: &Without,
+        is_for_history: bool,
+    ) -> Result<Remote> {
+        if let Some(site) = site.as_ref().filter(|site| without.sites.contains(site)) {
+            bail!("site {site} cannot answer without itself: name another with --site");
+        }
+        cluster.nodes.retain(|node| !without.sites.contains(&node.site));
         let nodes =
             site.as_deref().map_or(Ok(Vec::from_iter(&cluster.nodes)), |site| cluster.nodes_at(site))?;
-        let (mut best, mut failure) = (None, anyhow!("the cluster file lists no server"));
-        for node in nodes.into_iter().filter(|node| node.role == Role::Server) {
-            let only = Connector::new(&ClusterFile { nodes: vec![node.clone()], ..cluster.clone() })?;
-            let probe = only.call(None, |node| node.get("status").timeout(PROBE_TIMEOUT));
-            let status: NodeStatus = match probe.await {
-                Ok(answer) => answer.json().await?,
-                Err(error) => {
-                    failure = error;
-                    continue;
-                }
-            };
+        let (mut best, mut failure) = (None, anyhow!("the cluster file lists no server to ask"));
+        let servers = Vec::from_iter(nodes.into_iter().filter(|node| node.role == Role::Server).cloned());
+        let mut servers = servers.into_iter().enumerate().peekable();
+        let (mut probes, mut deadline) = (FuturesUnordered::new(), None);
+        loop {
+            probes.extend(servers.next().map(|(place, node)| probe(cluster.clone(), place, node)));
+            let due = servers.peek().map(|_| Instant::now() + PROBE_STAGGER).or(deadline);
+            let (place, node, status) =
+                match timeout_at(due.unwrap_or(Instant::now() + 2 * PROBE_TIMEOUT), probes.next()).await {
+                    Ok(Some((place, node, Ok(status)))) => (place, node, status),
+                    Ok(Some((.., Err(error)))) => {
+                        failure = error;
+                        continue;
+                    }
+                    Err(_) if due != deadline => continue,
+                    _ => break,
+                };
             let fitness = (
                 !status.is_full,
                 status.server.map(|it| (it.serving, it.arbiter.is_some(), it.unfinished.is_none())),
                 Reverse(status.forgotten_us.filter(|_| is_for_history)),
             );
-            best.take_if(|(best, _)| fitness > *best);
-            best.get_or_insert((fitness, node.name.clone()));
+            best.take_if(|(best, _)| (fitness, Reverse(place)) > *best);
+            best.get_or_insert(((fitness, Reverse(place)), node.name.clone()));
             if fitness == (true, Some((true, true, true)), Reverse(None)) {
                 break;
+            } else if fitness.0 && fitness.1.is_some_and(|(serves, ..)| serves) && !is_for_history {
+                deadline.get_or_insert(Instant::now() + PROBE_GRACE);
             }
         }
         let (_, first) = best.ok_or(failure)?;
         cluster.nodes.sort_by_key(|node| node.name != first);
         Ok(Remote { connector: Connector::new(&cluster)?, site })
+    }
+
+    /// That of the server that it asks first.
+    pub async fn status(&self) -> Option<NodeStatus> {
+        let first = self.connector.at(&self.cluster().nodes.first()?.address);
+        first.get("status").timeout(PROBE_TIMEOUT).send().await.ok()?.json().await.ok()
     }
 
     pub fn cluster(&self) -> &ClusterFile {
@@ -125,6 +167,16 @@ impl Remote {
     }
 }
 
+/// Gives back the node and its place in the list.
+async fn probe(cluster: ClusterFile, place: usize, node: Node) -> (usize, Node, Result<NodeStatus>) {
+    let nodes = vec![node.clone()];
+    let status = async {
+        let only = Connector::new(&ClusterFile { nodes, ..cluster })?;
+        Ok(only.call(None, |node| node.get("status").timeout(PROBE_TIMEOUT)).await?.json().await?)
+    };
+    (place, node, status.await)
+}
+
 /// A server's error, with a command's own option for not waiting, or none, in place of the HTTP API's.
 pub fn advising(error: &anyhow::Error, option: Option<&str>) -> String {
     let message = format!("{error:#}");
@@ -133,6 +185,11 @@ pub fn advising(error: &anyhow::Error, option: Option<&str>) -> String {
         (Some((cause, _)), None) => cause.into(),
         (None, _) => message,
     }
+}
+
+/// What an answer says of the sites that it lacks.
+pub fn caveat_in(answer: &Response) -> Option<Caveat> {
+    Some(Caveat::new(answer.headers().get(Caveat::HEADER)?.to_str().ok()?))
 }
 
 pub fn text(value: &Value) -> String {

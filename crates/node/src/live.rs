@@ -7,7 +7,8 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use loft_access::{Denied, Role, User};
-use loft_api::{Host, Link, Live, Moment, Problem, Update, Visit};
+use loft_api::{Goal, Host, Link, Live, Moment, Problem, Update, Visit};
+use loft_exchange::{Absence, Return};
 use loft_layout::{Layout, Writer};
 use loft_server::{CopyId, Lane, Register, RegisterError, Status};
 use loft_wire::{Decoder, Hello, ToCopy, ToServer, Vector};
@@ -15,6 +16,7 @@ use tokio::sync::{Semaphore, oneshot};
 
 use crate::inbox::{CopyLink, Input};
 use crate::outbox::{Drain, outbox};
+use crate::past::{absence, returns};
 use crate::process::Node;
 
 /// How much of the feed may wait for a request to look at it.
@@ -86,6 +88,35 @@ impl Host for Server {
 
     fn vouch(&self) -> BoxFuture<'_, Result<bool, Problem>> {
         Box::pin(crate::checkups::vouch(&self.0))
+    }
+
+    fn sync_without<'a>(&'a self, sites: &'a [String]) -> BoxFuture<'a, Result<Absence, Problem>> {
+        Box::pin(async move {
+            let (found, node) = (absence::seek(&self.0, sites).await?, self.0.clone());
+            of(&self.0).read(move |layout| absence::describe(&node, &found, layout)).await
+        })
+    }
+
+    fn goal_without<'a>(&'a self, sites: &'a [String]) -> BoxFuture<'a, Result<(Goal, Absence), Problem>> {
+        Box::pin(absence::goal_without(&self.0, sites))
+    }
+
+    fn returns(&self) -> Vec<Return> {
+        self.0.register.read().map(|register| returns::all(&register)).unwrap_or_default()
+    }
+
+    fn layout_without<'a>(
+        &'a self,
+        sites: &'a [String],
+    ) -> BoxFuture<'a, Result<(Layout, Absence), Problem>> {
+        Box::pin(absence::layout_without(&self.0, sites))
+    }
+
+    fn absent_sites(&self) -> BoxFuture<'_, Vec<String>> {
+        Box::pin(async {
+            let status = crate::status::of_server(&self.0).await.ok();
+            status.filter(|it| it.can_do_without).map(|it| it.absent).unwrap_or_default()
+        })
     }
 
     fn visit(&self, visit: Visit) {

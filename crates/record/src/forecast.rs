@@ -8,20 +8,33 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use loft_layout::{Edit, Layout, Ruling, Writer};
+use loft_layout::raw::Slot;
+use loft_layout::{Belated, Correction, Edit, Field, Id, Layout, Ruling, Writer};
 use loft_settlement::lost::Row;
-use loft_settlement::{Forerunner, Library, Retention, Trailing};
+use loft_settlement::{Forerunner, Library, Retention, Settlement, Trailing};
 
 use crate::record::key_of;
 use crate::{Changes, Error, Record, Terms, encode};
 
-/// It stays this far behind its newest edit until it is read, so that few edits or verdicts come too late for their cut.
-const LAG_US: u64 = 5_000_000;
-/// No cut but the last is shorter than this.
-const LEAST_CUT_US: u64 = 1_000_000;
-const VOLUME_BYTES: u64 = 4 << 20;
-/// The most memory for its volumes of steps, and again for those of edits. Beyond that the oldest go, as they do on disk.
-const MOST_BYTES: u64 = 64 << 20;
+/// How many volumes fill its memory for them.
+const VOLUMES: u64 = 16;
+
+/// How a forecast cuts.
+#[derive(Clone, Copy)]
+pub struct Pace {
+    /// It stays this far behind its newest edit until it is read, so that few edits or verdicts come too late for their cut.
+    pub lag_us: u64,
+    /// No cut but the last is shorter than this.
+    pub least_cut_us: u64,
+    /// The most memory for its volumes of steps, and again for those of edits. Beyond that the oldest go, as they do on disk.
+    pub most_bytes: u64,
+}
+
+impl Default for Pace {
+    fn default() -> Self {
+        Self { lag_us: 5_000_000, least_cut_us: 1_000_000, most_bytes: 64 << 20 }
+    }
+}
 
 /// Give it edits in about the order of their times, and each ruling after the edits that it judges.
 #[derive(Clone)]
@@ -30,7 +43,13 @@ pub struct Forecast {
     changes: Changes,
     /// The bound of the trailing copy that it began from.
     settled_us: u64,
+    /// How far that could go back.
+    horizon_us: u64,
     latest_us: u64,
+    pace: Pace,
+    belated: Vec<Belated>,
+    /// The last for each attribute.
+    corrections: BTreeMap<(Id, Field), Slot>,
     /// If it keeps the whole record, and not only the steps.
     record: Option<Record>,
     /// If it takes only some edits, the number of each writer's last.
@@ -59,7 +78,35 @@ impl Forecast {
 
     fn with(forerunner: Forerunner, record: &Record) -> Self {
         let (settled_us, latest_us) = (forerunner.bound(), forerunner.waiting_us().max().unwrap_or(0));
-        Self { forerunner, changes: record.changes(), settled_us, latest_us, record: None, limits: None }
+        let (horizon_us, changes, pace) = (forerunner.horizon_us(), record.changes(), Pace::default());
+        Self {
+            forerunner,
+            changes,
+            settled_us,
+            horizon_us,
+            latest_us,
+            pace,
+            belated: Vec::new(),
+            corrections: BTreeMap::new(),
+            record: None,
+            limits: None,
+        }
+    }
+
+    /// The same, at another pace.
+    pub fn at_pace(self, pace: Pace) -> Self {
+        Self { pace, ..self }
+    }
+
+    /// Whether it has dropped some of the past that settlement would use for an edit of this time.
+    pub fn has_forgotten(&self, time_us: u64) -> bool {
+        let horizon_us = self.forerunner.horizon_us();
+        horizon_us > self.horizon_us && time_us <= horizon_us
+    }
+
+    /// How far it would [advance](Self::advance_behind).
+    pub fn bound_behind(&self, time_us: u64) -> u64 {
+        time_us.saturating_sub(self.pace.lag_us)
     }
 
     /// From now on it passes over the edits that a layout lacks.
@@ -83,8 +130,13 @@ impl Forecast {
 
     /// Works through all but the last few seconds of what it has taken.
     pub fn advance(&mut self, library: &mut dyn Library) -> Result<(), Error> {
-        let bound_us = self.latest_us.saturating_sub(LAG_US);
-        let is_due = bound_us >= self.forerunner.bound() + LEAST_CUT_US
+        self.advance_behind(self.latest_us, library)
+    }
+
+    /// The same, as if it had taken nothing after this time.
+    pub fn advance_behind(&mut self, time_us: u64, library: &mut dyn Library) -> Result<(), Error> {
+        let bound_us = self.bound_behind(time_us);
+        let is_due = bound_us >= self.forerunner.bound() + self.pace.least_cut_us
             && self.forerunner.waiting_us().any(|time_us| time_us <= bound_us);
         if is_due { self.cut(bound_us, library) } else { Ok(()) }
     }
@@ -103,10 +155,36 @@ impl Forecast {
 
     /// The layout with all that it has taken, and the steps that lead to that.
     pub fn finish(mut self, library: &mut dyn Library) -> Result<(Layout, Changes), Error> {
-        if self.forerunner.waiting_us().next().is_some() {
-            self.cut(self.latest_us, library)?;
-        }
-        Ok(self.into_cut())
+        self.close(library).map(|()| self.into_cut())
+    }
+
+    /// Works through all that it has taken.
+    pub fn close(&mut self, library: &mut dyn Library) -> Result<(), Error> {
+        let is_open = self.forerunner.waiting_us().next().is_some();
+        if is_open { self.cut(self.latest_us, library) } else { Ok(()) }
+    }
+
+    /// The edits that were older than it could go back.
+    pub fn belated(&self) -> &[Belated] {
+        &self.belated
+    }
+
+    /// The corrections that settlement would release.
+    pub fn corrections(&self) -> impl Iterator<Item = Correction> {
+        self.corrections.clone().into_iter().map(|((shape, field), slot)| Correction { shape, field, slot })
+    }
+
+    /// The layout as of its last cut.
+    pub fn layout(&self) -> &Layout {
+        self.forerunner.layout()
+    }
+
+    /// The same, solved, and in a form that does not depend on where the cuts fell.
+    pub fn into_state(self) -> Layout {
+        let mut layout = self.forerunner.into_layout();
+        layout.raw_mut().restamp_keeps();
+        layout.solve();
+        layout
     }
 
     /// The same as of its last cut. Of a new one, that is what is settled.
@@ -117,9 +195,7 @@ impl Forecast {
     /// The record that goes with a layout, whose edits it has taken. If they came to another, as when settlement would correct
     /// that one, the record says that it has a gap.
     pub fn continue_record(mut self, layout: &Layout, library: &mut dyn Library) -> Result<Continued, Error> {
-        if self.forerunner.waiting_us().next().is_some() {
-            self.cut(self.latest_us.max(self.forerunner.bound()), library)?;
-        }
+        self.close(library)?;
         let mut record = self.record.expect("it was begun for the whole record");
         let mut reached = self.forerunner.into_layout();
         reached.solve();
@@ -130,17 +206,21 @@ impl Forecast {
     }
 
     fn cut(&mut self, bound_us: u64, library: &mut dyn Library) -> Result<(), Error> {
+        let (most_bytes, volume_bytes) = (self.pace.most_bytes, self.pace.most_bytes.div_ceil(VOLUMES));
         let Changes { series, unshelved, .. } = &mut self.changes;
         let (series, mut library) = (Arc::make_mut(series), Unshelved { own: unshelved, library });
-        let is_full = library.own_bytes(self.forerunner.volumes().map(|it| &it.name)) > MOST_BYTES;
-        let total_bytes = if is_full { MOST_BYTES } else { Retention::ALL.total_bytes };
-        let retention = Retention { total_bytes, volume_bytes: VOLUME_BYTES };
+        let is_full = library.own_bytes(self.forerunner.volumes().map(|it| &it.name)) > most_bytes;
+        let total_bytes = if is_full { most_bytes } else { Retention::ALL.total_bytes };
+        let retention = Retention { total_bytes, volume_bytes };
         let (from_us, mut steps) = (self.forerunner.bound(), Vec::new());
-        let rows = self.forerunner.cut(bound_us, retention, &mut library)?;
+        let Settlement { rows, belated, corrections, .. } =
+            self.forerunner.cut(bound_us, retention, &mut library)?;
+        self.belated.extend(belated);
+        self.corrections.extend(corrections.into_iter().map(|it| ((it.shape, it.field), it.slot)));
         if let Some(record) = &mut self.record {
-            let changes_bytes = series.bound_bytes() + MOST_BYTES;
+            let changes_bytes = series.bound_bytes() + most_bytes;
             let terms =
-                Terms { forgotten_us: 0, budget_bytes: u64::MAX, changes_bytes, run_bytes: VOLUME_BYTES };
+                Terms { forgotten_us: 0, budget_bytes: u64::MAX, changes_bytes, run_bytes: volume_bytes };
             record.write(
                 rows,
                 self.forerunner.layout(),
@@ -158,8 +238,8 @@ impl Forecast {
                 _ => {}
             }
         }
-        series.append(steps, self.forerunner.bound(), VOLUME_BYTES, &mut library)?;
-        while library.own_bytes(series.volumes()) > MOST_BYTES {
+        series.append(steps, self.forerunner.bound(), volume_bytes, &mut library)?;
+        while library.own_bytes(series.volumes()) > most_bytes {
             series.drop_oldest_run();
         }
         library.keep(series.volumes(), &self.forerunner);

@@ -23,7 +23,7 @@ mod untied;
 
 pub use changes::{Changes, Sheaf, Step};
 pub use entries::{OpenEntry, Side};
-pub use forecast::{Continued, Forecast};
+pub use forecast::{Continued, Forecast, Pace};
 pub use inbox::{Change, Finding, Inbox};
 pub use open::MAX_OPEN_ENTRIES;
 pub use pages::Inboxes;

@@ -16,6 +16,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
+use loft_exchange::Absence;
 use loft_layout::Layout;
 use serde::{Deserialize, Serialize};
 
@@ -64,7 +65,15 @@ impl Manifest {
     /// An entry of its register with this key says that the record goes with the layout, unless it had to be left out.
     pub const RECORD_KEY: &str = "backup/record";
 
-    /// Whether it has that entry. One from before 0.5.0 has not.
+    /// The entry with this key says which sites it was asked to do without.
+    pub const ABSENCE_KEY: &str = "backup/without";
+
+    /// Those sites, if there are any.
+    pub fn absence(&self) -> Option<Absence> {
+        serde_json::from_slice(&self.register.iter().find(|(key, _)| key == Self::ABSENCE_KEY)?.1).ok()
+    }
+
+    /// Whether it has the record's entry. One from before 0.5.0 has not.
     pub fn vouches_for_record(&self) -> bool {
         self.register.iter().any(|(key, _)| key == Self::RECORD_KEY)
     }
@@ -76,7 +85,12 @@ impl Manifest {
 
     /// Whether nothing was left out.
     pub fn is_whole(&self) -> bool {
-        self.has_every_site
+        self.has_every_site && self.is_as_asked()
+    }
+
+    /// Whether nothing was left out but the sites that it was asked to do without.
+    pub fn is_as_asked(&self) -> bool {
+        (self.has_every_site || self.absence().is_some())
             && self.history_missing == 0
             && !self.has_lost_record()
             && self.lost_releases().next().is_none()

@@ -204,7 +204,7 @@ impl<'a> Shapes<'a> {
 }
 
 /// The attributes whose values differ, with both. A shape may lack one.
-fn differing(old: ShapeView, new: ShapeView) -> Vec<(String, Option<Value>, Option<Value>)> {
+pub(crate) fn differing(old: ShapeView, new: ShapeView) -> Vec<(String, Option<Value>, Option<Value>)> {
     let (before, after) = (old.values(), new.values());
     if before == after {
         return Vec::new();

@@ -19,6 +19,7 @@ pub mod backup;
 mod compare;
 mod digest;
 mod record;
+mod returns;
 mod vault;
 
 pub use acceptance::{Accepted, accept};
@@ -27,4 +28,5 @@ pub use digest::{Digest, digest_of_file};
 pub use record::{
     AREA, Contents, Deletion, Release, check_name, check_note, check_part, key_of, problems_of, utc,
 };
+pub use returns::changed_on_return;
 pub use vault::Vault;

@@ -4,7 +4,7 @@
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
-use loft_exchange::Imprint;
+use loft_exchange::{Absence, Imprint};
 use loft_layout::{Layout, ShapeView};
 use loft_piping::{LayoutPiping, Problem};
 use loft_query::Query;
@@ -48,6 +48,9 @@ pub struct Release {
     /// What is in it.
     #[serde(flatten)]
     pub contents: Contents,
+    /// The sites that it was made without, if any.
+    #[serde(flatten)]
+    pub absence: Absence,
     /// The first of its problems, all of which its maker accepted by name.
     #[serde(default)]
     pub accepted: Vec<Accepted>,

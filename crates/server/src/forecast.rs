@@ -57,16 +57,7 @@ impl Forecaster {
             match self.merge.next(&self.aim) {
                 Ok(task) => self.take(task, library)?,
                 Err(starved) => {
-                    let upto = self
-                        .aim
-                        .beyond(self.merge.loaded())
-                        .only(|source, _| self.merge.has_room(source, WINDOW_BYTES));
-                    let portion = read(Lack(Need {
-                        starved,
-                        after: self.merge.loaded().clone(),
-                        upto,
-                        is_scouting: false,
-                    }));
+                    let portion = read(Lack(self.merge.need(starved, &self.aim, WINDOW_BYTES)));
                     if !portion.is_some_and(|Portion(spool)| self.merge.take(spool)) {
                         break;
                     }
@@ -106,6 +97,30 @@ impl Forecaster {
     pub fn into_forecast(self) -> Forecast {
         self.forecast
     }
+}
+
+/// Shows `take` the edits of some [batches](crate::Server::saved_at), in the order of their batches' times. Says whether `read` has
+/// given them all.
+pub fn read_edits(
+    [after, upto]: [Vector; 2],
+    mut read: impl FnMut(Lack) -> Option<Portion>,
+    mut take: impl FnMut(Edit),
+) -> bool {
+    let mut merge = Merge::from(&Place { done: after, judged: upto.clone(), ..Place::default() });
+    while !merge.given().covers(&upto) {
+        match merge.next(&upto) {
+            Ok(RebuildTask::Edits { edits, .. }) => {
+                edits.iter().flat_map(|it| Edit::decode(it)).for_each(&mut take)
+            }
+            Ok(_) => {}
+            Err(starved) => {
+                if !read(Lack(merge.need(starved, &upto, WINDOW_BYTES))).is_some_and(|it| merge.take(it.0)) {
+                    return false;
+                }
+            }
+        }
+    }
+    true
 }
 
 /// The read that a forecaster waits for, if any.

@@ -42,6 +42,7 @@ mod forecast;
 mod forks;
 mod gaps;
 mod holes;
+mod interim;
 mod item;
 mod join;
 mod ledger;
@@ -76,9 +77,10 @@ pub use config::Planted;
 pub use copies::{Inquiry, Panel};
 pub use deposits::{Custody, Deposit, edits_in_order};
 pub use driver::{Action, CopyId, Notice, Now};
-pub use files::{Agreement, Cabinet, FileKind, Finding, Lacks, Look, short_sites};
-pub use forecast::{Forecaster, Lack, Portion};
+pub use files::{Agreement, Cabinet, FileKind, Finding, Lacks, Look, Point, short_sites};
+pub use forecast::{Forecaster, Lack, Portion, read_edits};
 pub use forks::{Checkup, FORKS_ALLOWED, Fork, Forks};
+pub use interim::{Found, Indispensable, Quest};
 pub use item::{Batch, Cut, Decision, Entry, Item, Source};
 pub use join::LACKS_ITS_ESTATE;
 pub use line::LineStatus;
@@ -90,7 +92,7 @@ pub use seed::Seed;
 pub use server::{Bookmark, MAX_REPLAYED_US, Server};
 pub use status::{Role, Status};
 pub use stragglers::Stragglers;
-pub use workers::{Done, Job, Lane, Stacks, Worker, is_volume};
+pub use workers::{Done, Interim, Job, Lane, Stacks, Worker, is_volume};
 
 /// The part of serving copies that a relay shares with a server.
 pub mod serving {

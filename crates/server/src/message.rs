@@ -138,6 +138,11 @@ pub(crate) enum Message {
         run: u64,
         rulings: u64,
     },
+    /// As `AskFindings`, for [interim](crate::interim) points.
+    AskInterims {
+        rulings: u64,
+    },
+    Interims(Vec<Finding>),
 }
 
 /// What each server tells each peer, all the time. Vectors are compact, and only grow within a run.

@@ -88,7 +88,7 @@ pub(crate) struct Peer {
     /// What it last said that it cannot give to a trailing copy.
     pub missing: Holes,
     pub trailing: Option<Extent>,
-    pub findings: Findings,
+    pub findings: [Findings; 2],
 }
 
 impl Peer {

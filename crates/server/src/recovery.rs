@@ -23,7 +23,7 @@ use crate::runs::{RUNS_BLOB, Runs};
 use crate::shelf::Shelf;
 use crate::stored::{self, Checkpoint, LIVE_BLOB, Logged, TRAILING_BLOB, TrailingCheckpoint};
 use crate::workers::{
-    Archive, Blobs, DAMAGE_BLOB, Failure, Judge, Lane, Live, Log, Machine, Pager, Scrubber, Settler,
+    Archive, Blobs, DAMAGE_BLOB, Failure, Judge, Keeper, Lane, Live, Log, Machine, Pager, Scrubber, Settler,
 };
 use crate::{Action, Bookmark, Config, Notice, Now, Server, Worker};
 
@@ -136,7 +136,7 @@ pub fn start(
         config,
     };
     let mut settler = Settler::new(folder.clone(), cx.config.window_bytes, trailing, place, record, lookups);
-    settler.unbuilt = unbuilt;
+    (settler.unbuilt, settler.interim) = (unbuilt, Keeper::new(&cx.config));
     if !is_waking {
         settler.build().map_err(|cause| unusable("the trailing copy", cause))?;
     }

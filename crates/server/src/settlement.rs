@@ -94,6 +94,11 @@ impl Settlement {
         self.place().epoch >= cx.replica.ledger().rulings.epoch && !self.may_lack_seed(cx)
     }
 
+    /// Whether the trailing copy has worked through every visible cut.
+    pub fn has_no_cut_ahead(&self, cx: &Context) -> bool {
+        self.is_current(cx) && self.place().done.covers(&cx.replica.ledger().rulings.last_cut().batches)
+    }
+
     pub fn has_settled(&self, span: &Span) -> bool {
         self.place().done.covers(&span.vector) && self.progress.bound_us >= span.time_us
     }

@@ -81,6 +81,12 @@ pub struct Status {
     /// What settlement waits for, if that is more than its turn. `sync`, exports and releases wait with it.
     #[serde(default)]
     pub awaits: Option<String>,
+    /// The sites that a `sync` would wait for.
+    #[serde(default)]
+    pub absent: Vec<String>,
+    /// Whether it could answer without those.
+    #[serde(default)]
+    pub can_do_without: bool,
     /// The last ruling that its trailing copy has worked through.
     pub trailing_rulings: u64,
     /// Edits that missed their cut, since the cluster began. After a rebase it is a lower bound.

@@ -14,7 +14,7 @@ use crate::deposits::Custody;
 use crate::item::Batch;
 
 /// No step comes closer to the batches than this, by the default grace period.
-const LATE_US: u64 = 1_000_000;
+pub(crate) const LATE_US: u64 = 1_000_000;
 
 /// An edit's time, if it straggles in a batch of some time.
 pub(crate) fn straggling_us(edit: &[u8], batch_us: u64) -> Option<u64> {

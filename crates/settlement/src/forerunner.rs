@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 use loft_layout::raw::RAISED;
 use loft_layout::{Edit, Id, Layout, Op, Ruling};
 
-use crate::lost::{Recorder, Row};
-use crate::{AnnalsError, Library, Retention, Trailing, Volume, Watch};
+use crate::lost::Recorder;
+use crate::{AnnalsError, Library, Retention, Settlement, Trailing, Volume, Watch};
 
 /// It releases nothing, and no other copy hears of it.
 #[derive(Clone)]
@@ -86,14 +86,19 @@ impl Forerunner {
         self.trailing.bound()
     }
 
-    /// [Cuts](Trailing::cut), and gives the rows. Unless it is watchful, only those for what was replaced mean anything.
+    /// The oldest time that it can go back to.
+    pub fn horizon_us(&self) -> u64 {
+        self.trailing.annals.horizon_us()
+    }
+
+    /// [Cuts](Trailing::cut), but releases nothing. Unless it is watchful, only the rows for what was replaced mean anything.
     pub fn cut(
         &mut self,
         bound_us: u64,
         retention: Retention,
         library: &mut dyn Library,
-    ) -> Result<Vec<Row>, AnnalsError> {
-        self.trailing.cut(bound_us, Some(retention), library).map(|it| it.rows)
+    ) -> Result<Settlement, AnnalsError> {
+        self.trailing.cut(bound_us, Some(retention), library)
     }
 
     /// The volumes that it can go back through.

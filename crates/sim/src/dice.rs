@@ -38,6 +38,7 @@ pub enum Topic {
     Lulls,
     Imports,
     Releases,
+    Absences,
     Level,
     Administrator,
     /// What befalls the servers that a change adds or removes.

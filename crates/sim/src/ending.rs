@@ -7,7 +7,8 @@ use loft_server::{Lane, Status};
 use loft_wire::MAX_AHEAD_US;
 
 use crate::checks::{
-    Check, Checked, bounded, claims, convergence, durability, ensure, files, forks, oracle, verdicts,
+    Check, Checked, bounded, claims, convergence, durability, ensure, files, forks, interims, oracle,
+    verdicts,
 };
 use crate::connections::Callee;
 use crate::copies::Desk;
@@ -18,7 +19,7 @@ use crate::servers::Stop;
 use crate::world::{World, note};
 
 /// The longest that a healed cluster may take over any one step. It allows for time-outs that have doubled.
-const PATIENCE_US: u64 = 60 * SECOND;
+pub const PATIENCE_US: u64 = 60 * SECOND;
 
 impl World<'_> {
     pub fn finish(&mut self) -> Checked {
@@ -52,6 +53,9 @@ impl World<'_> {
         if !self.scenario.faults.is_empty() && self.dice.of(Topic::Ending).percent(60) {
             self.check_progress_under_lasting_faults()?;
             self.wait_until(Check::Liveness, Self::why_not_at_rest)?;
+        }
+        if self.now_us() >= self.upgrade_us && self.dice.of(Topic::Absences).percent(30) {
+            self.check_a_release_without_a_site()?;
         }
         self.wait_until(Check::Liveness, Self::why_not_whole)?;
         self.wait_until(Check::Bounded, |world| world.why_not_shrunk().or_else(|| world.why_over_budget()))?;
@@ -195,7 +199,7 @@ impl World<'_> {
         }
     }
 
-    fn why_unsaved(&self) -> Option<String> {
+    pub fn why_unsaved(&self) -> Option<String> {
         (0..self.desks.len()).find_map(|copy| self.why_copy_unsaved(copy))
     }
 
@@ -296,6 +300,10 @@ impl World<'_> {
         let verdicts = verdicts::final_and_complete(history, &placed, &expected, &mut self.tally)?;
         oracle::last_resort_had_cause(history)?;
         oracle::settled(history, &placed, &expected, &mut self.tally)?;
+        self.absences
+            .answers
+            .iter()
+            .try_for_each(|it| interims::exact(history, &placed, it, &mut self.tally))?;
         for (copy, desk) in self.desks.iter().enumerate() {
             verdicts::reported(history, &placed, &verdicts, copy, desk)?;
             if let Some(running) = &desk.copy {

@@ -11,6 +11,7 @@
 //! assert!(outcome.transcript.iter().any(|line| line.contains("makes edit 0")));
 //! ```
 
+mod absences;
 mod blend;
 mod cabinet;
 mod changes;

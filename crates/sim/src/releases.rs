@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc::{self, Receiver};
 
-use loft_server::{Agreement, Change, Finding, Lane, Register, Server, Worker};
+use bytes::Bytes;
+use loft_layout::Layout;
+use loft_server::{Agreement, Change, Finding, Lane, Point, Register, Worker, Write};
 
 use crate::checks::{Checked, files};
 use crate::dice::Topic;
@@ -19,7 +21,7 @@ pub type Points = Receiver<(u64, String)>;
 pub struct Releases {
     attempt: Option<Attempt>,
     /// The servers that have stored each state at a point.
-    holders: BTreeMap<String, BTreeSet<usize>>,
+    pub holders: BTreeMap<String, BTreeSet<usize>>,
 }
 
 #[derive(Clone, Copy)]
@@ -35,12 +37,22 @@ pub fn named_in(register: &Register) -> impl Iterator<Item = String> {
     register.under(AREA).map(|(key, _)| key[AREA.len()..].into())
 }
 
+pub fn name_of(layout: &Layout) -> String {
+    layout.digest().map(|byte| format!("{byte:02x}")).concat()
+}
+
+/// The change that releases the state of this name.
+pub fn naming(register: &Register, name: Bytes) -> Vec<Write> {
+    let key = format!("{AREA}{}", String::from_utf8_lossy(&name));
+    vec![register.replacing(key, Some(name)), register.keeping_roster()]
+}
+
 pub fn watch_points(workers: &mut [Worker]) -> Points {
     let (sender, points) = mpsc::channel();
     workers[Lane::Trailing as usize].watch_points(move |layout, ruling| {
         let mut layout = layout.clone();
         layout.solve();
-        _ = sender.send((ruling, layout.digest().map(|byte| format!("{byte:02x}")).concat()));
+        _ = sender.send((ruling, name_of(&layout)));
     });
     points
 }
@@ -68,17 +80,16 @@ impl World<'_> {
         else {
             self.releases.attempt =
                 Some(Attempt { leader, rulings: server.extent().0.rulings, roster: roster.version });
-            server.handle_change(now, Change { id, writes: vec![Server::point()] });
+            server.handle_change(now, Change { id, writes: vec![Point::Settled.write()] });
             return Ok(());
         };
-        match server.canvass(rulings) {
+        match server.canvass(rulings, &[]) {
             Agreement::Reached(contents) => {
                 let name = String::from_utf8_lossy(&contents).into_owned();
-                let naming = register.replacing(format!("{AREA}{name}"), Some(contents));
-                server.handle_change(now, Change { id, writes: vec![naming, register.keeping_roster()] });
+                server.handle_change(now, Change { id, writes: naming(&register, contents) });
                 note!(self, Story, "s{leader} releases {name}");
                 self.tally.check("a majority of every site had stored a release");
-                files::held_by_most(&roster, &name, &self.releases.holders[&name])
+                files::held_by_most(&roster, &[], &name, &self.releases.holders[&name])
             }
             Agreement::Differ(one, other) => files::differed(one, other),
             Agreement::Lacking(..) => {
@@ -90,17 +101,23 @@ impl World<'_> {
 
     /// Like a real node, it takes its time, and passes over all but the last point.
     fn examine_point(&mut self, server: usize) {
-        let machine = &mut self.machines[server];
-        if let Some(process) = machine.process.as_mut().filter(|it| it.paused.is_none())
+        if let Some(process) = self.machines[server].process.as_ref().filter(|it| it.paused.is_none())
             && self.dice.of(Topic::Releases).percent(60)
             && let Some((ruling, name)) = process.points.try_iter().last()
         {
-            let disk_problem = machine.disk.require_sound().err().map(|error| error.to_string());
-            if disk_problem.is_none() {
-                machine.disk.with_files(|files| files.releases.insert(name.clone()));
-                self.releases.holders.entry(name.clone()).or_default().insert(server);
-            }
-            process.server.handle_finding(Finding { ruling, contents: name.into(), disk_problem });
+            self.store_finding(server, Point::Settled, ruling, name);
         }
+    }
+
+    pub fn store_finding(&mut self, server: usize, point: Point, ruling: u64, name: String) {
+        let disk = &self.machines[server].disk;
+        let disk_problem = disk.require_sound().err().map(|error| error.to_string());
+        if disk_problem.is_none() {
+            disk.with_files(|files| files.releases.insert(name.clone()));
+            self.releases.holders.entry(name.clone()).or_default().insert(server);
+        }
+        self.process(server)
+            .server
+            .handle_finding(point, Finding { ruling, contents: name.into(), disk_problem });
     }
 }

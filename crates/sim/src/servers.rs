@@ -43,7 +43,7 @@ pub struct Machine {
     pub is_resting: bool,
     /// It lasts until the next start, or until the power fails, whatever becomes of the disk.
     pub bookmark: Option<loft_server::Bookmark>,
-    runs: u64,
+    pub runs: u64,
 }
 
 /// One life of a server.
@@ -51,6 +51,7 @@ pub struct Process {
     pub server: Server,
     pub workers: [Worker; Lane::ALL.len()],
     pub points: Points,
+    pub interims: std::sync::mpsc::Receiver<loft_server::Interim>,
     /// While it is paused, what has arrived for it.
     pub paused: Option<Vec<Event>>,
     /// What its site had saved when it started.
@@ -166,6 +167,7 @@ impl World<'_> {
         machine.process = Some(Process {
             server: started,
             points: watch_points(&mut workers),
+            interims: crate::absences::watch_interims(&mut workers),
             workers,
             paused: None,
             owes,

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use loft_server::{Done, Lane, PeerMessage};
 use rustc_hash::FxHasher;
 
+use crate::absences::Absences;
 use crate::blend::{Blend, Changes};
 use crate::changes::{Administrator, Plan};
 use crate::checks::{Check, Checked, ensure};
@@ -82,6 +83,8 @@ pub enum Event {
     Import,
     /// The making of releases takes a step, and the next one is scheduled.
     Release,
+    /// The same for answers and releases without a site.
+    Absence,
     /// The administrator takes a step, and the next one is scheduled.
     Administer,
     /// The cluster's level is noted or raised, if that is due.
@@ -121,6 +124,7 @@ pub struct World<'a> {
     pub has_posts: bool,
     pub imports: Imports,
     pub releases: Releases,
+    pub absences: Absences,
     /// Until then the cluster is at the level before this release's.
     pub upgrade_us: u64,
     /// Until then nobody acts.
@@ -186,6 +190,7 @@ impl<'a> World<'a> {
             has_posts: blend.has_posts,
             imports: Imports::default(),
             releases: Releases::default(),
+            absences: Absences::default(),
             desks: Vec::new(),
             connections: Vec::new(),
             ambush: None,
@@ -246,6 +251,9 @@ impl<'a> World<'a> {
         if self.dice.of(Topic::Plan).percent(40) {
             self.queue.after(0, Event::Release);
         }
+        if self.scenario.sites() > 1 && self.dice.of(Topic::Absences).percent(40) {
+            self.queue.after(0, Event::Absence);
+        }
         self.run_for(self.scenario.storm_us)?;
         self.finish()
     }
@@ -285,6 +293,7 @@ impl<'a> World<'a> {
             Event::Act
             | Event::Import
             | Event::Release
+            | Event::Absence
             | Event::Fork
             | Event::Lull
             | Event::AnyFault
@@ -302,6 +311,7 @@ impl<'a> World<'a> {
             Event::Act => self.act(),
             Event::Import => self.tend_imports(),
             Event::Release => self.tend_releases(),
+            Event::Absence => self.tend_absences(),
             Event::Fork => self.fork(),
             Event::Level => {
                 self.tend_level();

@@ -14,6 +14,9 @@ export type Release = {
   sites: string[];
   /** The query for its shapes, unless it has all. */
   where?: string;
+  /** The sites that it was made without, each with since when, and the work that it leaves out for that. */
+  since?: Record<string, string>;
+  unseen?: { user: string; edits: number; shapes: string[] }[];
   digest: string;
   shapes: number;
   constraints: number;

@@ -12,6 +12,7 @@ use futures_util::future::BoxFuture;
 use loft_access::{Gate, User};
 use loft_api::{Host, Link, Live, Moment, Problem, Update, Visit};
 use loft_cluster::ClusterFile;
+use loft_exchange::Absence;
 use loft_layout::{Edit, Layout, Ruling, Writer};
 use loft_record::{Record, Terms};
 use loft_settlement::lost::Row;
@@ -109,6 +110,29 @@ pub async fn outcome(response: Response) -> String {
 }
 
 impl Host for Scripted {
+    fn sync_without<'a>(&'a self, _: &'a [String]) -> BoxFuture<'a, Result<Absence, Problem>> {
+        Box::pin(async { Err(Problem::malformed("it has one site")) })
+    }
+
+    fn goal_without<'a>(
+        &'a self,
+        _: &'a [String],
+    ) -> BoxFuture<'a, Result<(loft_api::Goal, Absence), Problem>> {
+        Box::pin(async { Err(Problem::malformed("it has one site")) })
+    }
+
+    fn returns(&self) -> Vec<loft_exchange::Return> {
+        Vec::new()
+    }
+
+    fn layout_without<'a>(&'a self, _: &'a [String]) -> BoxFuture<'a, Result<(Layout, Absence), Problem>> {
+        Box::pin(async { Err(Problem::malformed("it has one site")) })
+    }
+
+    fn absent_sites(&self) -> BoxFuture<'_, Vec<String>> {
+        Box::pin(async { Vec::new() })
+    }
+
     fn level(&self) -> loft_wire::Level {
         loft_wire::Level::NEWEST
     }

@@ -32,7 +32,7 @@ const ARRAY_MEMBERS: &str = "__defineGetter__ __defineSetter__ __lookupGetter__ 
     unshift valueOf values with";
 
 pub fn write(sheet: &Sheet, output: &mut impl Write) -> io::Result<()> {
-    let page = sheet.options.release.as_ref().map_or("Layout".into(), ToString::to_string);
+    let page = sheet.options.provenance().unwrap_or("Layout".into());
     writeln!(output, r#"<mxfile host="Loft"><diagram name="{}" id="loft">"#, escaped(&page))?;
     writeln!(output, r#"<mxGraphModel grid="0" page="0"><root>"#)?;
     writeln!(output, r#"<object id="{OWN_IDS}root" label="" {DATA}=""><mxCell/></object>"#)?;

@@ -41,7 +41,7 @@ enum Entity<'a> {
 pub fn write(sheet: &Sheet, output: &mut impl Write) -> io::Result<()> {
     let (layers, mut groups) = (sheet.layers(), Groups::default());
     let names = layer_names(&layers);
-    sheet.options.release.iter().for_each(|release| _ = groups.put(COMMENT, release));
+    sheet.options.provenance().iter().for_each(|line| _ = groups.put(COMMENT, line));
     let frame = Frame::open(sheet, &layers, &names, &mut groups);
     for (layer, name) in layers.iter().zip(&names) {
         for print in &layer.prints {

@@ -28,6 +28,7 @@ use self::imprint::Imprint;
 use self::parts::Columns;
 use self::pdf::tiles::{Paper, Reduction};
 use self::sheet::Sheet;
+use crate::Caveat;
 
 /// A format that a layout can be written in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -123,6 +124,8 @@ pub enum Shortfall {
     Columns(usize),
     /// No font has this character.
     Font(char),
+    /// The file has no place to say that it was made without a site.
+    Unsaid(Caveat),
 }
 
 impl Shortfall {
@@ -158,6 +161,7 @@ impl fmt::Display for Shortfall {
                     some.join(", ").escape_default()
                 )
             }
+            Self::Unsaid(caveat) => write!(formatter, "the file cannot say that it is {caveat}"),
             Self::Columns(count) => {
                 write!(formatter, "the list has no room for {count} of the rarest attributes")
             }
@@ -170,6 +174,8 @@ impl fmt::Display for Shortfall {
 pub struct ExportOptions {
     /// The release that it is of. A layout file cannot name that, since the digest is its hash.
     pub release: Option<Imprint>,
+    /// The sites that it lacks.
+    pub absence: Option<Caveat>,
     /// Which attributes a list has.
     pub columns: Columns,
     /// The first line of a sheet's title block.
@@ -180,6 +186,21 @@ pub struct ExportOptions {
     pub scale: Option<Reduction>,
     /// The fittings that the layout's own files lacked.
     pub lacks: Vec<Lack>,
+}
+
+impl ExportOptions {
+    /// The line by which a file names its release, and the sites that it lacks.
+    pub fn provenance(&self) -> Option<String> {
+        match (&self.release, &self.absence) {
+            (Some(release), Some(absence)) => Some(format!("{release} [{absence}]")),
+            (Some(release), None) => Some(release.to_string()),
+            (None, absence) => absence.as_ref().map(Caveat::to_string),
+        }
+    }
+
+    fn unsaid(&self) -> Option<Shortfall> {
+        self.absence.clone().map(Shortfall::Unsaid)
+    }
 }
 
 /// Writes a layout, or the shapes that match a query and the constraints and checks among them.
@@ -203,7 +224,8 @@ pub fn export_with(
     let output = &mut BufWriter::with_capacity(1 << 16, output);
     let write: fn(&Sheet, &mut BufWriter<_>) -> io::Result<Option<Shortfall>> = match format {
         Format::Jsonl | Format::ShownJsonl => {
-            return layout_file(layout, format, query, &options.lacks, output);
+            let exported = layout_file(layout, format, query, &options.lacks, output)?;
+            return Ok(Exported { shortfall: exported.shortfall.or(options.unsaid()), ..exported });
         }
         Format::Svg => |sheet, output| svg::write(sheet, output).map(|()| None),
         Format::Dxf => |sheet, output| dxf::write(sheet, output).map(|()| None),
@@ -216,7 +238,8 @@ pub fn export_with(
         sheet.add_fittings();
     }
     let left_out = if format == Format::Csv { Vec::new() } else { sheet.drop_broken() };
-    let shortfall = write(&sheet, output)?;
+    let has_no_rows = format == Format::Csv && sheet.prints.is_empty();
+    let shortfall = write(&sheet, output)?.or(options.unsaid().filter(|_| has_no_rows));
     output.flush()?;
     Ok(Exported { shapes: sheet.prints.len(), left_out, shortfall, note: None })
 }

@@ -63,7 +63,7 @@ pub fn write(sheet: &Sheet, output: &mut impl Write) -> io::Result<Option<Shortf
     let mut further = if sheet.options.columns == Columns::All { further_names(sheet) } else { Vec::new() };
     let dropped = further.drain(MOST_FURTHER.min(further.len())..).count();
     further.sort();
-    let source = sheet.options.release.as_ref().map(ToString::to_string);
+    let source = sheet.options.provenance();
     let headings = COLUMNS.map(String::from).into_iter().chain(further.iter().map(|name| heading_of(name)));
     output.write_all("\u{feff}".as_bytes())?;
     write_rows([headings.chain(source.iter().map(|_| SOURCE.into())).chain([STAMP.into()])], output)?;

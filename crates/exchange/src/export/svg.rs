@@ -18,8 +18,8 @@ pub fn write(sheet: &Sheet, output: &mut impl Write) -> io::Result<()> {
         r#"<svg xmlns="http://www.w3.org/2000/svg" xmlns:inkscape="http://www.inkscape.org/namespaces/inkscape" width="{width}mm" height="{height}mm" viewBox="{x} {y} {width} {height}" style="max-width:100vw;max-height:100vh" stroke-width="{}" stroke-linejoin="round" font-family="Helvetica, Arial, 'Liberation Sans', 'DejaVu Sans', sans-serif" text-anchor="middle">"#,
         Mm(weight)
     )?;
-    if let Some(release) = &sheet.options.release {
-        writeln!(output, "<title>{}</title>", escaped(&release.to_string()))?;
+    if let Some(line) = sheet.options.provenance() {
+        writeln!(output, "<title>{}</title>", escaped(&line))?;
     }
     writeln!(output, r#"<rect x="{x}" y="{y}" width="{width}" height="{height}" fill="white"/>"#)?;
     let mut numbers = 0..;

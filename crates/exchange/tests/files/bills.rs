@@ -15,7 +15,7 @@ use super::*;
 const SPOOL: &str = include_str!("spool.jsonl");
 
 fn live(layout: &Layout) -> Stock<'_> {
-    Stock { layout, release: None, part: None }
+    Stock { layout, release: None, absence: None, part: None }
 }
 
 fn rows(

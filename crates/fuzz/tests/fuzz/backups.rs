@@ -20,6 +20,7 @@ fn parts() -> Input {
     file.extend(blake3::keyed_hash(&state.0, &file).as_bytes());
     let [name, note, user, time] = ["r1", "a note", "ann", "2027-01-05T15:07:24.000000Z"].map(String::from);
     let release = Release {
+        absence: Default::default(),
         name,
         note,
         user,

@@ -102,6 +102,8 @@ impl RawMut<'_> {
         fn merge_slot(attr: Attr, slot: &Slot) = merge_slot;
         /// Replaces a slot, whatever its version.
         fn set_slot(attr: Attr, slot: Option<&Slot>) = set_slot;
+        /// Gives every keep one version, just above the last edit, and forgets the empty slots. All must be settled.
+        fn restamp_keeps() = restamp_keeps;
         /// Removes those of some attributes that are unwritten, and that nothing holds any more.
         fn drop_unheld(attrs: &[Attr]) = drop_unheld;
     }

@@ -16,6 +16,7 @@ use super::warnings;
 use crate::directory::call;
 use crate::remote::Target;
 use crate::terminal::{exit_status, print, printable};
+use crate::waiting::Without;
 
 /// Each takes the memory of a copy.
 const AT_ONCE: usize = 4;
@@ -93,7 +94,7 @@ impl Tally {
     }
 }
 
-pub async fn create(target: Target, folder: &Path) -> Result<ExitCode> {
+pub async fn create(target: Target, without: &Without, folder: &Path) -> Result<ExitCode> {
     let cluster = target.read_file()?;
     let ListedLayouts { layouts, complete } = crate::directory::layouts(&cluster).await?;
     let is_administrator = layouts.first().is_some_and(|it| it.role == loft_access::Role::Administrator);
@@ -102,11 +103,12 @@ pub async fn create(target: Target, folder: &Path) -> Result<ExitCode> {
     let usual = servers_of(&cluster, &layouts[0].id).await?;
     let back_up = |Entry { layout: ListedLayout { id, .. }, .. }| {
         let (target, file) = (target.of_layout(&id), usual_file(folder, &id));
-        let (cluster, usual) = (cluster.clone(), usual.clone());
+        let (cluster, usual, mut without) = (cluster.clone(), usual.clone(), without.clone());
         async move {
             let sites = servers_of(&cluster, &id).await?;
+            without.sites.retain(|name| sites.iter().any(|(site, _)| site == name));
             let servers = Staffing { is_usual: sites.iter().all(|it| usual.contains(it)), sites };
-            let (backup, _) = super::create(target, &file).await?;
+            let (backup, _) = super::create(target, &without, &file).await?;
             Ok((servers, backup.checksum, backup.manifest))
         }
     };

@@ -1,5 +1,6 @@
 //! The requests of `loft client`, handled in order, and the copy's events as lines.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::BufWriter;
@@ -8,9 +9,9 @@ use std::time::Duration;
 use anyhow::Result;
 use loft_client::{Applied, Client, Event, Report};
 use loft_comments::Mention;
-use loft_exchange::{Format, export};
+use loft_exchange::{Absence, Format, export};
 use loft_formats::{FormatError, Object, ObjectWriter, event};
-use loft_layout::{Belated, Refusal, Request};
+use loft_layout::{Belated, Layout, Refusal, Request};
 use loft_piping::LayoutPiping;
 use loft_query::{Query, QueryError};
 use loft_settlement::lost::Key;
@@ -22,6 +23,15 @@ use super::answers::Answers;
 use super::requests::{Asked, Outcome, Requests};
 use super::successor::Handover;
 use super::withheld::Withheld;
+use super::without::{self, Foreseen, Goal, is_passing};
+use crate::remote::Remote;
+use crate::waiting::Without;
+
+/// A sync that does without a site looks so often at how far it has come.
+const LOOK_INTERVAL: Duration = Duration::from_millis(5);
+/// It asks again if the copy has not reached the answer by then, since a stream in that may have been sealed.
+const GOAL_PATIENCE: Duration = Duration::from_secs(2);
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 enum Command {
     Edit(Request),
@@ -35,6 +45,7 @@ enum Command {
     BadQuery(QueryError),
     Sync {
         timeout_us: Option<i64>,
+        without: Vec<String>,
     },
     SetOnline(bool),
     Inbox,
@@ -77,7 +88,10 @@ fn read_command(mut object: Object) -> Result<Command, FormatError> {
             let path = object.require("path", Object::take_str)?;
             take_query(&mut object)?.map_or_else(Command::BadQuery, |query| Command::Export(path, query))
         }
-        Some("sync") => Command::Sync { timeout_us: object.take_thousandths("timeout_ms")? },
+        Some("sync") => Command::Sync {
+            timeout_us: object.take_thousandths("timeout_ms")?,
+            without: object.take_strs("without")?.unwrap_or_default(),
+        },
         Some(op @ ("online" | "offline")) => Command::SetOnline(op == "online"),
         Some("inbox") => Command::Inbox,
         Some("dismiss") => read_dismissal(&object.require("entries", Object::take_strs)?)?,
@@ -116,6 +130,7 @@ pub struct Session {
     /// The tickets of the edits that the copy has made unasked.
     unasked: BTreeSet<u64>,
     synced: u64,
+    foreseen: Foreseen,
     online: bool,
     /// Whether the loss of the last connection has been mentioned.
     lost: bool,
@@ -136,6 +151,7 @@ impl Session {
             handed_back: 0,
             unasked: BTreeSet::new(),
             synced: 0,
+            foreseen: Foreseen::default(),
             online: true,
             lost: false,
             refusal: String::new(),
@@ -271,20 +287,21 @@ impl Session {
                 );
                 event::plain("inbox", id).raw("entries", &format!("[{}]", entries.join(",")))
             }
-            Ok(Command::Get(attributes)) => {
-                event::values_from(attributes.iter().zip(self.client.get(&attributes)), id)
-            }
-            Ok(Command::Digest) => event::digest(&self.client.layout().digest(), id),
+            Ok(Command::Get(attributes)) => event::values_from(
+                attributes.iter().zip(self.client.get_from(|it| self.foreseen.over(it), &attributes)),
+                id,
+            ),
+            Ok(Command::Digest) => event::digest(&self.shown().digest(), id),
             Ok(Command::BadQuery(error)) => event::bad_query(&error, id),
-            Ok(Command::Find(query)) => event::found(self.client.layout(), &query, id),
+            Ok(Command::Find(query)) => event::found(&self.shown(), &query, id),
             Ok(Command::Problems(query)) => {
-                let layout = self.client.layout();
+                let layout = &*self.shown();
                 event::problems_of(layout, layout.problems(), query.as_ref(), usize::MAX, id)
             }
             Ok(Command::Export(path, query)) => {
                 let write = |file: &File| match &query {
-                    None => loft_formats::write_layout(self.client.layout(), BufWriter::new(file)),
-                    part => export(self.client.layout(), Format::Jsonl, part.as_ref(), file).map(drop),
+                    None => loft_formats::write_layout(&self.shown(), BufWriter::new(file)),
+                    part => export(&self.shown(), Format::Jsonl, part.as_ref(), file).map(drop),
                 };
                 match loft_durable::write_over(path.as_ref(), write) {
                     Ok(()) => event::plain("exported", id),
@@ -294,17 +311,26 @@ impl Session {
                 }
             }
             // It would wait for ever, since `online` would wait behind it.
-            Ok(Command::Sync { timeout_us: None }) if !self.online => {
+            Ok(Command::Sync { timeout_us: None, .. }) if !self.online => {
                 event::plain("timeout", id).field("message", "an offline copy cannot sync")
             }
-            Ok(Command::Sync { timeout_us }) => {
-                let wanted = self.client.request_sync();
+            Ok(Command::Sync { timeout_us, without }) => {
                 let limit = timeout_us.map(|timeout_us| Duration::from_micros(timeout_us.max(0) as u64));
-                let synced = self.run_until(limit, |session| session.synced >= wanted).await?;
-                if synced {
-                    self.client.store_copy().await?;
+                let without = Without { sites: without, is_of_a_script: true };
+                let outcome = match without.sites.is_empty() {
+                    true => self.sync(&without, limit).await?.then(|| Ok(Absence::default())),
+                    false => self.sync_without(&without, limit).await?,
+                };
+                match outcome {
+                    None => event::plain("timeout", id),
+                    Some(Err(error)) => event::plain("refused", id)
+                        .field("reason", "without")
+                        .field("message", &format!("{error:#}")),
+                    Some(Ok(absence)) => {
+                        self.client.store_copy().await?;
+                        absence.add_to(event::plain("synced", id))
+                    }
                 }
-                event::plain(if synced { "synced" } else { "timeout" }, id)
             }
             Ok(Command::SetOnline(online)) => {
                 self.online = online;
@@ -313,6 +339,62 @@ impl Session {
             }
         };
         Ok(self.answers.print(answer)?)
+    }
+
+    /// Says whether it has ended within the limit.
+    async fn sync(&mut self, without: &Without, limit: Option<Duration>) -> Result<bool> {
+        let (wanted, (cluster, site)) = (self.client.request_sync(), self.client.whereabouts());
+        let is_online = self.online;
+        let remote =
+            async move { if is_online { Remote::open(cluster, Some(site)).await.ok() } else { None } };
+        without.explaining_by(remote, self.run_until(limit, |session| session.synced >= wanted)).await
+    }
+
+    /// Gives nothing if the limit comes first, and else what the copy lacks, or why it cannot do without that.
+    async fn sync_without(
+        &mut self,
+        without: &Without,
+        limit: Option<Duration>,
+    ) -> Result<Option<Result<Absence>>> {
+        let deadline = limit.and_then(|limit| Instant::now().checked_add(limit));
+        while self.look_until(deadline, |it| it.online && it.client.unsaved() == 0).await? {
+            let (cluster, site) = self.client.whereabouts();
+            let asking = tokio::spawn(without::ask(cluster, site, without.clone()));
+            if !self.look_until(deadline, |_| asking.is_finished()).await? {
+                asking.abort();
+                break;
+            }
+            let Goal { vector, keeps, absence } = match asking.await? {
+                Ok(goal) => goal,
+                Err(error) if is_passing(&error) => {
+                    self.run_until(Some(RETRY_PAUSE), |_| false).await?;
+                    continue;
+                }
+                Err(error) => return Ok(Some(Err(error))),
+            };
+            let soon = deadline.into_iter().chain([Instant::now() + GOAL_PATIENCE]).min();
+            if self.look_until(soon, |it| it.client.vector().covers(&vector)).await? {
+                let until_sync = if keeps.is_empty() { 0 } else { self.client.request_sync_unasked() };
+                self.foreseen = Foreseen { keeps, until_sync };
+                return Ok(Some(Ok(absence)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// As [`run_until`](Self::run_until), for something that no event tells of.
+    async fn look_until(&mut self, deadline: Option<Instant>, done: impl Fn(&Self) -> bool) -> Result<bool> {
+        while deadline.is_none_or(|it| Instant::now() < it) {
+            if self.run_until(Some(LOOK_INTERVAL), &done).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// What reads go by.
+    fn shown(&self) -> Cow<'_, Layout> {
+        self.foreseen.over(self.client.layout())
     }
 
     /// Answers a request that was to make an edit, with what that has left out.
@@ -410,7 +492,10 @@ impl Session {
                 self.answers.print(event.field("message", &Belated::message(edits)))?;
             }
             Event::Checked { matched: false } => self.answers.print(event::plain("mismatch", None))?,
-            Event::Synced { id } => self.synced = id,
+            Event::Synced { id } => {
+                self.synced = id;
+                self.foreseen.keeps.retain(|_| id < self.foreseen.until_sync);
+            }
             Event::Disconnected { server, cause, permanent: true } if self.refusal != cause => {
                 eprintln!("loft: {} refused this client: {cause}", self.client.node(server).name);
                 let kind = if cause == loft_wire::revocation::ARCHIVED { "not_saving" } else { "signed_out" };

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
-use loft_exchange::{Columns, ExportOptions, Format, Imprint, without_origin};
+use loft_exchange::{Caveat, Columns, ExportOptions, Format, Imprint, without_origin};
 use loft_release::{Digest, digest_of_file};
 
 use crate::export::{Part, layout_from};
@@ -62,6 +62,7 @@ pub fn run(Args { file, digest, layout, part }: &Args) -> Result<ExitCode> {
         let options = ExportOptions {
             lacks,
             release: Imprint::find(&text, &digest.to_string()),
+            absence: Caveat::find(&text, &digest.to_string()),
             columns: Columns::of(&text),
             ..ExportOptions::default()
         };

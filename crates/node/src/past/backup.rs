@@ -3,7 +3,7 @@
 //! A backup holds the settled layout, so on a quiet cluster it has the digest that every copy has. While settlement
 //! waits, it holds one server's live layout and says so. The edits of that server's deposits then go
 //! [on branches](super::unseen). Definitions that have no verdict yet are given the one that an arbiter would give there, and the
-//! record is carried on to that layout by a forecast.
+//! record is carried on to that layout by a forecast. One that is to do without some sites holds the server's interim instead.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -22,10 +22,10 @@ use loft_cluster::ClusterFile;
 use loft_directory::Directory;
 use loft_history::{History, Limits};
 use loft_layout::{Edit, Layout, Ruling};
-use loft_record::{Continued, Record};
+use loft_record::{Continued, Forecast, Record};
 use loft_release::backup::{Backup, Manifest, Writer};
 use loft_release::{AREA, Digest, Vault, utc};
-use loft_server::{Calendar, Forecaster, Lane, Seed, Server, Stacks, Worker, edits_in_order};
+use loft_server::{Calendar, Forecaster, Interim, Lane, Seed, Server, Stacks, Worker, edits_in_order};
 use loft_settlement::Library;
 use loft_store::{Folder, Store};
 use loft_wire::Vector;
@@ -33,7 +33,7 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use super::rewinding::read_log;
-use super::{aside, cabinet, catch_up, disk_problem, inspect, inspect_until, releases, upgrade};
+use super::{absence, aside, cabinet, catch_up, disk_problem, inspect, inspect_until, releases, upgrade};
 use crate::inbox::Input;
 use crate::members::identity;
 use crate::process::Node;
@@ -62,24 +62,39 @@ async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Respons
     let (here, there) = (node.clone(), stores.clone());
     let flush = move || here.past.shown.empty_into(&there.history).and_then(|()| there.history.flush());
     node.past.with_history(flush).await.map_err(disk_problem)?;
-    let is_synced = timeout(SYNC_PATIENCE, live.sync()).await.ok().transpose()?.is_some();
+    let found = match &call.without[..] {
+        [] => None,
+        sites => Some(call.in_time("the other sites to answer", absence::seek(&node, sites)).await?),
+    };
+    let is_synced = found.is_none() && timeout(SYNC_PATIENCE, live.sync()).await.ok().transpose()?.is_some();
     let turn = releases::layout_turn(&node).await;
     let extent = inspect(&node, Server::extent).await?;
     let settled = match is_synced {
         true => timeout(SETTLING_PATIENCE, settled_layout(&node, extent.clone())).await.ok().transpose()?,
         false => None,
     };
-    let (has_every_site, visible) = (is_synced && settled.is_some(), extent.0);
+    let (has_every_site, visible) =
+        (is_synced && settled.is_some(), found.as_ref().map_or(extent.0, |it| it.vector.clone()));
     // Read after the layout, the register names every user who has edited that.
     let (last_record, mut stacks) = last_record(&node).await?;
     let unsettled_us = last_record.changes().last_cut_us() + 1;
     // Read before the layout, they have every saved edit that it lacks.
-    let deposits = if settled.is_some() { Vec::new() } else { inspect(&node, Server::deposits).await? };
+    let deposits = match &found {
+        Some(found) => found.unseen.clone(),
+        None if settled.is_some() => Vec::new(),
+        None => inspect(&node, Server::deposits).await?,
+    };
     let (mut layout, reached, past) = match settled {
         Some((mut layout, reached, record)) => {
             // The trailing copy keeps none, and a repeated import lists them.
             layout.take_rejections(live.read(Layout::all_rejections).await?);
             (layout, reached, Recorded::Settled(record))
+        }
+        None if found.is_some() => {
+            let Interim { forecast, vector } = absence::interim(&node).await?;
+            let mut layout = forecast.layout().clone();
+            layout.take_rejections(live.read(Layout::all_rejections).await?);
+            (layout, vector, Recorded::Foreseen(forecast.into()))
         }
         None => {
             // Begun first, it has no edit that the layout lacks.
@@ -87,7 +102,8 @@ async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Respons
             (live.with_copy(std::mem::take).await?, inspect(&node, Server::extent).await?.0, past)
         }
     };
-    let mut past = match reads_back(&node, last_record, stacks.clone(), is_synced).await? {
+    let absence = found.map(|found| absence::describe(&node, &found, &layout));
+    let past = match reads_back(&node, last_record, stacks.clone(), is_synced).await? {
         true => past,
         false => Recorded::Damaged,
     };
@@ -107,6 +123,7 @@ async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Respons
     }
     let areas = [
         AREA,
+        super::returns::AREA,
         Calendar::KEY,
         Seed::KEY,
         IMPORTS_KEY,
@@ -126,6 +143,9 @@ async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Respons
         .map(|(key, value)| (key, value.into()))
         .chain(records)
         .chain([(Manifest::RECORD_KEY.into(), Default::default())])
+        .chain(absence.map(|it| {
+            (Manifest::ABSENCE_KEY.into(), serde_json::to_vec(&it).expect("it is plain data").into())
+        }))
         .collect();
     let (cluster, name, server) =
         (node.cluster.cluster.clone(), node.cluster.layout.clone(), node.name().into());
@@ -133,12 +153,16 @@ async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Respons
         let _turn = turn;
         node.past.shown.empty_into(&stores.history)?;
         let mut history = stores.history.archive(&layout, &visible, &reached)?;
-        if let Recorded::Behind(forecaster) = &mut past {
-            forecaster.limit_to(&layout);
-            forecaster
-                .catch_up(&reached, &mut stacks, |lack| read_log(&node, lack))
-                .map_err(io::Error::other)?;
-        }
+        let past = match past {
+            Recorded::Behind(mut forecaster) => {
+                forecaster.limit_to(&layout);
+                forecaster
+                    .catch_up(&reached, &mut stacks, |lack| read_log(&node, lack))
+                    .map_err(io::Error::other)?;
+                Recorded::Foreseen(forecaster.into_forecast().into())
+            }
+            past => past,
+        };
         let unseen = edits_in_order(&deposits).into_iter().map(|it| Edit::decode(&it.bytes));
         let unseen = unseen.collect::<Result<Vec<_>, _>>().map_err(io::Error::other)?;
         let unseen = super::unseen::keep(&mut layout, unseen, unsettled_us).map_err(io::Error::other)?;
@@ -151,14 +175,13 @@ async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Respons
         let checkpoint = layout.checkpoint();
         let past = match past {
             Recorded::Settled(record) => Some(Continued { record, ..Continued::default() }),
-            Recorded::Behind(forecaster) => {
-                let mut forecast = forecaster.into_forecast();
+            Recorded::Foreseen(mut forecast) => {
                 forecast.limit_to(&layout);
                 unseen.into_iter().for_each(|edit| forecast.add(edit, false));
                 forecast.note(&ruling);
                 Some(forecast.continue_record(&layout, &mut stacks).map_err(io::Error::other)?)
             }
-            Recorded::Damaged => None,
+            Recorded::Behind(_) | Recorded::Damaged => None,
         };
         let encoded = past.as_ref().map(|it| it.record.encode());
         let Continued { record, unshelved } = past.unwrap_or_default();
@@ -196,6 +219,7 @@ async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Respons
 enum Recorded {
     Settled(Record),
     Behind(Box<Forecaster>),
+    Foreseen(Box<Forecast>),
     Damaged,
 }
 

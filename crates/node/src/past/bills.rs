@@ -7,7 +7,7 @@ use axum::extract::State;
 use axum::response::Response;
 use axum::routing::get;
 use loft_api::{Call, Download, Problem, layout_for_export};
-use loft_exchange::{Bill, Listing, Stock};
+use loft_exchange::{Bill, Caveat, Listing, Stock};
 use loft_layout::Layout;
 use loft_release::Release;
 
@@ -20,9 +20,11 @@ pub(super) fn routes() -> Router<Arc<Node>> {
 }
 
 enum Source {
-    Live(Box<Layout>),
+    Live(Box<Layout>, Option<Caveat>),
     Released(Box<Release>, Snapshot),
 }
+
+type Loaded = (Layout, Option<Caveat>, Option<Release>);
 
 impl Source {
     async fn released(node: &Node, name: &str) -> Result<Self, Problem> {
@@ -31,17 +33,24 @@ impl Source {
         Ok(Self::Released(release.into(), snapshot))
     }
 
-    fn load(self) -> Result<(Layout, Option<Release>), Problem> {
+    fn load(self) -> Result<Loaded, Problem> {
         match self {
-            Self::Live(layout) => Ok((*layout, None)),
-            Self::Released(release, snapshot) => Ok((snapshot.load()?, Some(*release))),
+            Self::Live(layout, absence) => Ok((*layout, absence, None)),
+            Self::Released(release, snapshot) => {
+                Ok((snapshot.load()?, release.absence.caveat(), Some(*release)))
+            }
         }
     }
 }
 
-fn stock((layout, release): &(Layout, Option<Release>)) -> Stock<'_> {
+fn stock((layout, absence, release): &Loaded) -> Stock<'_> {
     let release = release.as_ref();
-    Stock { layout, release: release.map(Release::imprint), part: release.and_then(|it| it.part.as_ref()) }
+    Stock {
+        layout,
+        absence: absence.clone(),
+        release: release.map(Release::imprint),
+        part: release.and_then(|it| it.part.as_ref()),
+    }
 }
 
 async fn bom(mut call: Call, State(node): State<Arc<Node>>) -> Result<Response, Problem> {
@@ -58,8 +67,8 @@ async fn bom(mut call: Call, State(node): State<Arc<Node>>) -> Result<Response, 
             (Source::released(&node, name).await?, turn)
         }
         None => {
-            let layout = layout_for_export(&crate::live::of(&node), &mut call, std::mem::take).await?;
-            (Source::Live(layout.into()), layout_turn(&node).await)
+            let take = |layout: &mut Layout, absence| Source::Live(std::mem::take(layout).into(), absence);
+            (layout_for_export(&crate::live::of(&node), &mut call, take).await?, layout_turn(&node).await)
         }
     };
     let since = match since {

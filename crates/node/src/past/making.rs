@@ -5,6 +5,8 @@
 //! 3. It waits until a majority of every site have found the same there or at one later point, and have it on disk.
 //! 4. It writes the name in the register, unless that has it already. If the point has such a problem, it starts again at 2.
 //!
+//! One that does without some sites goes by the others at each step, and its point is an [interim](loft_server::Interim).
+//!
 //! While a site's servers change, its majority is one of the old set and one of the new. The name is written only
 //! under the roster that was counted by, so no change can retire every holder of the file. Under another, it
 //! starts again at 2.
@@ -16,18 +18,18 @@ use std::time::Duration;
 use axum::http::StatusCode;
 use loft_access::{Role, User};
 use loft_api::Problem;
-use loft_exchange::{FacingRule, state_facings};
+use loft_exchange::{Absence, FacingRule, state_facings};
 use loft_formats::with_problems;
 use loft_layout::Layout;
 use loft_piping::ProblemKind;
 use loft_query::Query;
 use loft_release::{Contents, Deletion, Release, key_of, utc};
 use loft_roster::Stage;
-use loft_server::{Agreement, Register, RegisterError, Roster, Server, Write, short_sites};
+use loft_server::{Agreement, Found, Point, Register, RegisterError, Roster, Server, Write, short_sites};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::releases::with_stored;
-use super::{POLL_INTERVAL, inspect, inspect_mut, inspect_until};
+use super::{POLL_INTERVAL, absence, inspect, inspect_mut, inspect_until, returns};
 use crate::process::Node;
 
 const SETTLING_PATIENCE: Duration = Duration::from_secs(20);
@@ -35,6 +37,7 @@ const FINDING_PATIENCE: Duration = Duration::from_secs(90);
 /// While people edit, a problem may stand for the first of these, and others may take its place for the second.
 const PROBLEM_PATIENCE: Duration = Duration::from_secs(10);
 const LULL_PATIENCE: Duration = Duration::from_secs(60);
+const POINT_INTERVAL: Duration = Duration::from_secs(20);
 const LOOK_INTERVAL: Duration = Duration::from_millis(500);
 /// One change of servers has three rosters, and other releases can get in the way too.
 const ATTEMPTS: usize = 16;
@@ -48,6 +51,7 @@ pub(super) async fn make(
     note: String,
     part: Option<Query>,
     accept: &BTreeSet<String>,
+    without: &[String],
     user: &User,
 ) -> Result<Release, Problem> {
     let _turn = node.past.making_turns.try_acquire().map_err(|_| {
@@ -58,7 +62,7 @@ pub(super) async fn make(
         )
     })?;
     require_free(&*node.register.read().map_err(register_problem)?, &name)?;
-    settle(node).await?;
+    let sought = settle(node, without).await?;
     let (mut listings, deadline) = (node.listing.subscribe(), Instant::now() + LULL_PATIENCE);
     let mut vigil = Vigil::until(deadline);
     for attempt in 1..=ATTEMPTS {
@@ -66,7 +70,7 @@ pub(super) async fn make(
         let listing = listings.borrow_and_update().clone();
         let (roster, version) = (&listing.roster, listing.roster.version);
         let (time, contents) = tokio::select! {
-            found = find(node, roster) => found?,
+            found = find(node, roster, without) => found?,
             _ = listings.wait_for(|it| it.roster.version != version) => continue,
         };
         let (contents, problems, doubt) = match part.clone() {
@@ -87,7 +91,8 @@ pub(super) async fn make(
             outcome => outcome.map_err(unaccepted)?,
         };
         let sites = roster.servers(Stage::is_old).map(|server| roster.node(server).site);
-        let sites = BTreeSet::from_iter(sites).into_iter().collect();
+        let sites = BTreeSet::from_iter(sites).into_iter().filter(|it| !without.contains(it)).collect();
+        let absence = absence_of(node, sought.clone(), &contents).await?;
         let release = Release {
             name: name.clone(),
             note: note.clone(),
@@ -99,6 +104,7 @@ pub(super) async fn make(
             states_allowances: true,
             doubt,
             contents,
+            absence,
             accepted,
         };
         let register = node.register.read().map_err(register_problem)?;
@@ -108,7 +114,12 @@ pub(super) async fn make(
         }
         let record = serde_json::to_vec(&release).expect("a record is plain data");
         let naming = Write { key: key_of(&name), expected: None, value: Some(record.into()) };
-        match node.write_as(user, Role::Editor, vec![naming, register.keeping_roster()]).await? {
+        let mut writes = vec![naming, register.keeping_roster()];
+        if let Some(Found { vector, .. }) = sought.clone() {
+            let had = inspect(node, move |server| server.compact(&vector)).await?;
+            writes.extend(returns::awaiting(&register, &release, &had));
+        }
+        match node.write_as(user, Role::Editor, writes).await? {
             Ok(_) => {
                 tracing::info!("{} released {name}, with the digest {}", user.name, release.contents.digest);
                 return Ok(release);
@@ -118,6 +129,17 @@ pub(super) async fn make(
         }
     }
     Err(late("the cluster's servers kept changing".into()))
+}
+
+/// Deposits may have been released since they were found, so those are held against the state.
+async fn absence_of(node: &Arc<Node>, found: Option<Found>, contents: &Contents) -> Result<Absence, Problem> {
+    let describe =
+        |node: Arc<Node>, found| move |layout: &mut Layout| absence::describe(&node, &found, layout);
+    match found {
+        None => Ok(Absence::default()),
+        Some(found) if found.unseen.is_empty() => Ok(absence::describe(node, &found, &Layout::new())),
+        Some(found) => with_stored(node, contents.state, describe(node.clone(), found)).await,
+    }
 }
 
 /// What has been seen while waiting for problems to pass.
@@ -203,42 +225,69 @@ fn require_free(register: &Register, name: &str) -> Result<(), Problem> {
 }
 
 /// Makes a point. Returns its time, and what enough servers have stored there.
-async fn find(node: &Node, roster: &Roster) -> Result<(String, Contents), Problem> {
+async fn find(node: &Node, roster: &Roster, without: &[String]) -> Result<(String, Contents), Problem> {
     let status = inspect(node, Server::status).await?;
     let is_up = |it: usize| roster.seats[it].stage.is_old() || it == node.seat() || status.reaches(it);
-    if let Some(site) = short_sites(roster, is_up).first() {
+    if let Some(site) = short_sites(roster, without, is_up).first() {
         return Err(late(format!(
             "site {site} is getting new servers, and too few of them are up to store it"
         )));
     }
-    node.register.write(vec![Server::point()]).await.map_err(|error| match error {
-        RegisterError::NoArbiter => late("no arbiter answered: that takes a majority of all servers".into()),
-        error => register_problem(error),
-    })?;
+    make_point(node, without).await?;
     let time = utc(inspect(node, Server::date_us).await?);
-    Ok((time, agreement(node, roster, status.visible.rulings).await?))
+    let repeat = async {
+        // An interim can come to nothing, as when a server takes over a peer's trailing copy.
+        while !without.is_empty() {
+            sleep(POINT_INTERVAL).await;
+            make_point(node, without).await?;
+        }
+        std::future::pending().await
+    };
+    tokio::select! {
+        contents = agreement(node, roster, without, status.visible.rulings) => Ok((time, contents?)),
+        failure = repeat => failure,
+    }
 }
 
-async fn settle(node: &Arc<Node>) -> Result<(), Problem> {
+async fn make_point(node: &Node, without: &[String]) -> Result<u64, Problem> {
+    node.register.write(vec![Point::without(without).write()]).await.map_err(|error| match error {
+        RegisterError::NoArbiter => late("no arbiter answered: that takes a majority of all servers".into()),
+        error => register_problem(error),
+    })
+}
+
+/// If it does `without` some sites, it gives what the others have.
+async fn settle(node: &Arc<Node>, without: &[String]) -> Result<Option<Found>, Problem> {
     let deadline = Instant::now() + SETTLING_PATIENCE;
     let settled = async {
+        if !without.is_empty() {
+            return absence::seek(node, without).await.map(Some);
+        }
         crate::live::of(node).sync().await?;
         let extent = inspect(node, Server::extent).await?;
-        inspect_until(node, move |server| server.has_cut(&extent)).await
+        inspect_until(node, move |server| server.has_cut(&extent)).await.map(|()| None)
     };
     if let Ok(outcome) = timeout_at(deadline, settled).await {
         return outcome;
     }
     let status = inspect(node, Server::status).await?;
     let is_heard = |server| server == node.seat() || status.reaches(server);
-    Err(late(match &short_sites(&node.listing().roster, is_heard)[..] {
+    Err(late(match &short_sites(&node.listing().roster, without, is_heard)[..] {
         [] => format!("the edits saved so far did not settle within {SETTLING_PATIENCE:?}"),
-        sites => format!("a release needs every site, and site {} is out of reach", sites.join(" and site ")),
+        sites => format!(
+            "a release needs every site that it does not do without, and site {} is out of reach",
+            sites.join(" and site ")
+        ),
     }))
 }
 
 /// What has been found at a point after so many rulings. Under another roster nothing is, and the caller starts again.
-async fn agreement(node: &Node, roster: &Roster, rulings: u64) -> Result<Contents, Problem> {
+async fn agreement(
+    node: &Node,
+    roster: &Roster,
+    without: &[String],
+    rulings: u64,
+) -> Result<Contents, Problem> {
     let (deadline, version) = (Instant::now() + FINDING_PATIENCE, roster.version);
     let mismatch = |who: String| {
         let message = format!("nothing was released: {who} computed different digests");
@@ -247,8 +296,11 @@ async fn agreement(node: &Node, roster: &Roster, rulings: u64) -> Result<Content
     };
     let name = |server: usize| &roster.seats[server].name;
     loop {
-        match inspect_mut(node, move |it| (it.roster().version == version).then(|| it.canvass(rulings)))
-            .await?
+        let without = without.to_vec();
+        match inspect_mut(node, move |it| {
+            (it.roster().version == version).then(|| it.canvass(rulings, &without))
+        })
+        .await?
         {
             Some(Agreement::Reached(contents)) => {
                 return serde_json::from_slice(&contents)

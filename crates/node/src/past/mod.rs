@@ -3,6 +3,7 @@
 //! None of it is on the path of an edit. The engine only queues pointers to the items that it has shown, and the
 //! trailing copy is only cloned. All else happens on threads that give way to the server's own.
 
+pub(crate) mod absence;
 mod activity;
 mod aside;
 mod backup;
@@ -15,6 +16,7 @@ mod points;
 mod recorder;
 mod releases;
 mod restores;
+pub(crate) mod returns;
 mod rewinding;
 mod sister;
 mod unseen;
@@ -32,7 +34,7 @@ use axum::http::StatusCode;
 use loft_api::{Call, Problem, Turns};
 use loft_history::{History, Limits};
 use loft_release::Vault;
-use loft_server::{Config, Server, Worker};
+use loft_server::{Config, Point, Server, Worker};
 use loft_store::Annex;
 use tokio::sync::{Semaphore, oneshot};
 
@@ -58,7 +60,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) struct Past {
     stores: RwLock<Option<Arc<Stores>>>,
     pub shown: recorder::Queue,
-    pub points: Arc<points::Points>,
+    pub points: points::Points,
     rewinding: rewinding::Shared,
     layout_turns: Turns,
     making_turns: Semaphore,
@@ -79,7 +81,7 @@ impl Default for Past {
         Self {
             stores: RwLock::default(),
             shown: recorder::Queue::default(),
-            points: Arc::default(),
+            points: points::Points::default(),
             rewinding: rewinding::Shared::default(),
             layout_turns: Turns::new(LAYOUT_TURNS),
             making_turns: Semaphore::new(MAKING_TURNS),
@@ -162,7 +164,10 @@ impl Past {
 pub(crate) fn start(node: &Arc<Node>) -> Router {
     recorder::start(node.clone());
     tokio::spawn(rewinding::keep_catalogue(node.clone()));
-    tokio::spawn(points::examine_points(node.clone()));
+    for point in [Point::Settled, Point::Interim] {
+        tokio::spawn(points::examine_points(node.clone(), point));
+    }
+    tokio::spawn(returns::watch(node.clone()));
     tokio::spawn(upkeep::keep_history(node.clone()));
     tokio::spawn(upkeep::keep_releases(node.clone()));
     let routes = history::routes().merge(releases::routes()).merge(backup::routes()).merge(writers::routes());

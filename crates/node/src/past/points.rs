@@ -6,42 +6,59 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use loft_layout::Layout;
 use loft_release::Contents;
-use loft_server::{Finding, Worker};
+use loft_server::{Finding, Interim, Point, Worker};
 use tokio::sync::Notify;
 
 use super::aside;
 use crate::inbox::Input;
 use crate::process::Node;
 
+/// A state that has yet to be solved.
+type State = Box<dyn FnOnce() -> Layout + Send>;
+
+/// By kind.
 #[derive(Default)]
-pub struct Points {
-    /// The state at the newest, with its ruling, until it is examined.
-    newest: Mutex<Option<(u64, Layout)>>,
+pub struct Points([Arc<Newest>; 2]);
+
+#[derive(Default)]
+struct Newest {
+    /// With its ruling, until it is examined.
+    state: Mutex<Option<(u64, State)>>,
     arrival: Notify,
 }
 
 impl Points {
     /// Has a trailing copy's worker hand over its points.
-    pub fn watch(self: &Arc<Self>, worker: &mut Worker) {
-        let points = self.clone();
-        worker.watch_points(move |layout, ruling| points.add(ruling, layout));
+    pub fn watch(&self, worker: &mut Worker) {
+        let [settled, interims] = self.0.clone();
+        worker.watch_points(move |layout, ruling| {
+            settled.replace(ruling, || {
+                let layout = layout.clone();
+                Box::new(|| layout)
+            })
+        });
+        worker.watch_interims(move |Interim { forecast, vector }| {
+            interims.replace(vector.rulings, || Box::new(|| forecast.into_state()))
+        });
+    }
+}
+
+impl Newest {
+    fn state(&self) -> MutexGuard<'_, Option<(u64, State)>> {
+        self.state.lock().expect("a panic ends the process")
     }
 
-    fn newest(&self) -> MutexGuard<'_, Option<(u64, Layout)>> {
-        self.newest.lock().expect("a panic ends the process")
-    }
-
-    fn add(&self, ruling: u64, layout: &Layout) {
-        let earlier = self.newest().take();
+    fn replace(&self, ruling: u64, make: impl FnOnce() -> State) {
+        let earlier = self.state().take();
         drop(earlier);
-        let layout = layout.clone();
-        *self.newest() = Some((ruling, layout));
+        let state = make();
+        *self.state() = Some((ruling, state));
         self.arrival.notify_one();
     }
 
-    async fn next(&self) -> (u64, Layout) {
+    async fn next(&self) -> (u64, State) {
         loop {
-            if let Some(newest) = self.newest().take() {
+            if let Some(newest) = self.state().take() {
                 return newest;
             }
             self.arrival.notified().await;
@@ -49,11 +66,12 @@ impl Points {
     }
 }
 
-pub(super) async fn examine_points(node: Arc<Node>) {
+pub(super) async fn examine_points(node: Arc<Node>, point: Point) {
     loop {
-        let (ruling, mut layout) = node.past.points.next().await;
+        let (ruling, state) = node.past.points.0[point as usize].next().await;
         let Ok(stores) = node.past.stores() else { continue };
         let finding = aside::light(move || {
+            let mut layout = state();
             layout.solve();
             let contents = Contents::of(&layout);
             let disk_problem =
@@ -65,7 +83,7 @@ pub(super) async fn examine_points(node: Arc<Node>) {
             }
         });
         let finding = finding.await;
-        node.send(Input::Inspect(Box::new(|server| server.handle_finding(finding))));
+        node.send(Input::Inspect(Box::new(move |server| server.handle_finding(point, finding))));
     }
 }
 
@@ -77,8 +95,8 @@ mod tests {
 
     #[test]
     fn a_run_of_old_points_does_not_crowd_out_the_newest() {
-        let points = Points::default();
-        (1..=9).for_each(|ruling| points.add(ruling, &Layout::new()));
+        let points = Newest::default();
+        (1..=9).for_each(|ruling| points.replace(ruling, || Box::new(Layout::new)));
         let rulings = [(); 2].map(|()| points.next().now_or_never().map(|(ruling, _)| ruling));
         assert_eq!(rulings, [Some(9), None]);
     }

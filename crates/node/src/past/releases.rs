@@ -22,7 +22,7 @@ use serde::Deserialize;
 use serde_json::json;
 
 use super::making::{make, register_problem};
-use super::{aside, cabinet, catch_up, unknown};
+use super::{aside, cabinet, catch_up, returns, unknown};
 use crate::process::Node;
 
 /// Room for the names of some 300,000 problems.
@@ -136,14 +136,14 @@ pub(super) async fn with_stored<T: Send + 'static>(
 async fn problems(mut call: Call, State(node): Asked, Path((_, name)): Named) -> Result<Response, Problem> {
     let listing = ProblemListing::asked_in(&mut call)?;
     catch_up(&node, &mut call).await?;
-    let Release { contents, part, .. } = find(&node, &name).await?;
+    let Release { contents, part, absence, .. } = find(&node, &name).await?;
     with_stored(&node, contents.state, move |layout| {
         let mut problems = loft_release::problems_of(layout, part.as_ref());
         // If it was released with fewer, that was before 0.4.0. Later kinds are listed even so, since they spoil its papers.
         if contents.problems < problems.iter().filter(|problem| problem.kind.is_as_in_0_4_0()).count() {
             problems.retain(|problem| problem.was_listed(layout));
         }
-        listing.of(layout, problems)
+        listing.of(layout, problems, &absence)
     })
     .await
 }
@@ -151,7 +151,8 @@ async fn problems(mut call: Call, State(node): Asked, Path((_, name)): Named) ->
 async fn list(mut call: Call, State(node): Asked) -> Result<Response, Problem> {
     catch_up(&node, &mut call).await?;
     let (register, is_current) = freshest(&node).await?;
-    Ok(Json(json!({"releases": all(&register), "complete": is_current})).into_response())
+    Ok(Json(json!({"releases": all(&register), "complete": is_current, "returns": returns::all(&register)}))
+        .into_response())
 }
 
 async fn create(call: Call, State(node): Asked, body: Body) -> Result<Json<Release>, Problem> {
@@ -165,17 +166,21 @@ async fn create(call: Call, State(node): Asked, body: Body) -> Result<Json<Relea
         accept: BTreeSet<String>,
         #[serde(rename = "where")]
         part: Option<String>,
+        #[serde(default)]
+        without: Vec<String>,
     }
     call.user.require(Role::Editor)?;
     call.finish_query()?;
-    let Wanted { name, note, accept, part } = serde_json::from_str(&call.text(body, MAX_BODY_BYTES).await?)
-        .map_err(|error| {
-        Problem::malformed(format!("the body must be {{\"name\", \"note\", \"where\", \"accept\"}}: {error}"))
-    })?;
+    let Wanted { name, note, accept, part, without } =
+        serde_json::from_str(&call.text(body, MAX_BODY_BYTES).await?).map_err(|error| {
+            Problem::malformed(format!(
+                "the body must be {{\"name\", \"note\", \"where\", \"accept\", \"without\"}}: {error}"
+            ))
+        })?;
     check_name(&name).and(check_note(&note)).map_err(|error| Problem::malformed(error.to_string()))?;
     let part = part.map(Query::try_from).transpose()?;
     part.iter().try_for_each(check_part).map_err(|error| Problem::malformed(error.to_string()))?;
-    make(&node, name, note, part, &accept, &call.user).await.map(Json)
+    make(&node, name, note, part, &accept, &without, &call.user).await.map(Json)
 }
 
 async fn record(
@@ -202,7 +207,9 @@ async fn delete(call: Call, State(node): Asked, Path((_, name)): Named) -> Resul
         let record = serde_json::to_vec(&deletion).expect("a record is plain data");
         let write =
             Write { key: key_of(&deletion.name), expected: Some(version), value: Some(record.into()) };
-        match node.write_as(&call.user, Role::Administrator, vec![write]).await? {
+        let mut writes = vec![write];
+        writes.extend(returns::forgetting(&*node.register.read().map_err(register_problem)?, &deletion.name));
+        match node.write_as(&call.user, Role::Administrator, writes).await? {
             Ok(_) => tracing::info!("{} deleted release {}", deletion.deleted_by, deletion.name),
             // Somebody else has just deleted it.
             Err(RegisterError::Conflict) => {}
@@ -227,7 +234,8 @@ async fn export(mut call: Call, State(node): Asked, Path((_, name)): Named) -> R
     let release = find(&node, &name).await?;
     let turn = layout_turn(&node).await;
     let snapshot = Snapshot::of(&node, release.contents.state).await?;
-    let options = ExportOptions { release: Some(release.imprint()), ..options };
+    let options =
+        ExportOptions { release: Some(release.imprint()), absence: release.absence.caveat(), ..options };
     let (digest, query) = (release.contents.digest, Query::of_part(release.part.clone(), query));
     let written = aside::light(move || {
         let _turn = turn;

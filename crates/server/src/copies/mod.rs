@@ -38,6 +38,7 @@ pub use self::host::{Host, Limits, News};
 pub use self::intake::{Vetted, vet};
 use self::proxy::Lookout;
 use self::release::Releaser;
+pub(crate) use self::release::has_due_deposit_in;
 pub use self::spread::Spread;
 pub use self::sync::{Inquiry, Panel};
 pub(crate) use self::teller::Receipt;

@@ -131,6 +131,11 @@ fn first_release<T>(all: impl Iterator<Item = T>, size_of: impl Fn(&T) -> usize)
     })
 }
 
+/// Whether a deposit among some batches lacks nothing, and so is about to be released.
+pub(crate) fn has_due_deposit_in(cx: &Context, batches: &Vector) -> bool {
+    ready_lots(cx).iter().filter_map(|lot| lot.first()).any(|(at, _)| batches.get(at.stream) >= at.seq)
+}
+
 /// For each queue, its first deposits, if they lack nothing.
 fn ready_lots(cx: &Context) -> Vec<Lot<'_>> {
     let deposits = &cx.replica.ledger().deposits;

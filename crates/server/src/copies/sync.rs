@@ -132,6 +132,8 @@ pub(super) fn mended_upto(cx: &Context) -> u64 {
 pub enum Panel {
     /// Most of each site's witnesses.
     Witnesses,
+    /// The same, but for the sites whose bits are set.
+    Without(u32),
     /// Most of each site's servers.
     EverySite,
     /// Most of the servers of the site that asks.
@@ -178,7 +180,11 @@ impl Inquiry {
 
 /// Covers all that any site had saved at `asked_us`, once a majority of each has reported since.
 pub(super) fn saved_by(cx: &Context, asked_us: u64, panel: Panel) -> Option<Vector> {
-    let is_asked = |site| panel != Panel::OwnSite || site == cx.config.site();
+    let is_asked = |site: usize| match panel {
+        Panel::OwnSite => site == cx.config.site(),
+        Panel::Without(sites) => sites & 1 << site == 0,
+        Panel::Witnesses | Panel::EverySite => true,
+    };
     // A missing server is in no majority. It is retired once it has handed over, or an administrator has written it off.
     if cx.config.roster.missing().any(|server| is_asked(cx.config.roster.seats[server].site)) {
         return None;
@@ -195,7 +201,8 @@ pub(super) fn saved_by(cx: &Context, asked_us: u64, panel: Panel) -> Option<Vect
 /// Covers all that one site had saved at `asked_us`, or taken over from one that is gone, once a majority there has reported since.
 fn saved_at(cx: &Context, site: usize, asked_us: u64, panel: Panel) -> Option<Vector> {
     let seats = &cx.config.roster.seats;
-    let counts = |is_witness, is_member| if panel == Panel::Witnesses { is_witness } else { is_member };
+    let wants_witnesses = matches!(panel, Panel::Witnesses | Panel::Without(_));
+    let counts = |is_witness, is_member| if wants_witnesses { is_witness } else { is_member };
     let answer = |server: usize| {
         let peer = &cx.peers[server];
         let is_fresh = peer.answered_us > Some(asked_us.max(cx.members.since_us));

@@ -58,6 +58,8 @@ pub(crate) enum Purpose {
     File(FileKind),
     /// For a [forecast](crate::Forecaster).
     Forecast,
+    /// For an [interim](crate::interim).
+    Interim,
 }
 
 /// What is asked for.

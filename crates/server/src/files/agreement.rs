@@ -1,6 +1,6 @@
 //! Agreeing on a state that someone wants to release.
 //!
-//! A *point* is a ruling that names [`POINT_KEY`]. Every trailing copy stands at the same settled state when it comes to that
+//! A *point* is a ruling that names the key of a [`Point`]. Every trailing copy stands at the same settled state when it comes to that
 //! ruling. Each server's driver works out the digests of its own, and stores its snapshot: that is its *finding*. The state may be
 //! released once a majority of every site have found the same at one point, and have it on disk.
 //!
@@ -13,8 +13,38 @@ use bytes::Bytes;
 use loft_roster::{Roster, Stage};
 use serde::{Deserialize, Serialize};
 
-pub(crate) const POINT_KEY: &str = "points/next";
+use crate::{Decision, Write};
+
 const KEPT_FINDINGS: usize = 64;
+
+/// Which state a point stands for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Point {
+    /// The trailing copy, as it comes to the ruling.
+    Settled,
+    /// The [interim](crate::Interim) of all that the ruling depends on.
+    Interim,
+}
+
+impl Point {
+    /// That for a release which does without these sites.
+    pub fn without(sites: &[String]) -> Self {
+        if sites.is_empty() { Self::Settled } else { Self::Interim }
+    }
+
+    /// The change that makes one. It removes a key that is not there, so it leaves nothing in the register.
+    pub fn write(self) -> Write {
+        Write { key: self.key().into(), expected: None, value: None }
+    }
+
+    pub(crate) fn is_made_by(self, decision: &Decision) -> bool {
+        decision.changes.iter().flat_map(|change| &change.writes).any(|write| write.key == self.key())
+    }
+
+    fn key(self) -> &'static str {
+        ["points/next", "points/interim"][self as usize]
+    }
+}
 
 /// What one server found at a point.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,9 +73,9 @@ pub enum Agreement {
 pub(crate) struct Findings(BTreeMap<u64, Finding>);
 
 impl Findings {
-    pub fn add(&mut self, finding: Finding) {
-        self.0.insert(finding.ruling, finding);
-        if self.0.len() > KEPT_FINDINGS {
+    pub fn extend(&mut self, findings: impl IntoIterator<Item = Finding>) {
+        self.0.extend(findings.into_iter().map(|finding| (finding.ruling, finding)));
+        while self.0.len() > KEPT_FINDINGS {
             self.0.pop_first();
         }
     }
@@ -57,16 +87,16 @@ impl Findings {
 
 impl Agreement {
     /// A difference at any point counts, and else the earliest agreement.
-    pub(crate) fn of(roster: &Roster, findings: &[(usize, &Finding)]) -> Self {
+    pub(crate) fn of(roster: &Roster, without: &[String], findings: &[(usize, &Finding)]) -> Self {
         let firsts: BTreeMap<_, _> = findings.iter().rev().map(|first| (first.1.ruling, first)).collect();
-        let mut closest = (short_sites(roster, |_| false), None);
+        let mut closest = (short_sites(roster, without, |_| false), None);
         for (ruling, &(first, found)) in firsts {
             let there = || findings.iter().filter(|(_, finding)| finding.ruling == ruling);
             if let Some(&(other, _)) = there().find(|(_, finding)| finding.contents != found.contents) {
                 return Self::Differ(first, other);
             }
             let holds = |server| there().any(|&(by, finding)| by == server && finding.disk_problem.is_none());
-            let sites = short_sites(roster, holds);
+            let sites = short_sites(roster, without, holds);
             if sites.len() < closest.0.len() {
                 closest = (sites, Some(found));
             }
@@ -79,14 +109,16 @@ impl Agreement {
     }
 }
 
-/// The sites at which no majority of the old set passes a test, or none of the new. One that is still being added is left out.
-pub fn short_sites(roster: &Roster, counts: impl Fn(usize) -> bool) -> Vec<String> {
+/// The sites at which no majority of the old set passes a test, or none of the new. One that is still being added is left
+/// out, as are those to do `without`.
+pub fn short_sites(roster: &Roster, without: &[String], counts: impl Fn(usize) -> bool) -> Vec<String> {
     let is_short = |&site: &usize| {
         let lacks_majority = |is_in: fn(Stage) -> bool| {
             2 * roster.set(site, is_in).filter(|&server| counts(server)).count()
                 <= roster.set(site, is_in).count()
         };
         roster.set(site, Stage::is_old).count() > 0
+            && !without.contains(&roster.sites[site])
             && (lacks_majority(Stage::is_old) || lacks_majority(Stage::is_new))
     };
     (0..roster.sites.len()).filter(is_short).map(|site| roster.sites[site].clone()).collect()
@@ -106,7 +138,7 @@ mod tests {
         };
         let all = Vec::from_iter(findings.iter().map(finding));
         let roster = Config::new(0, vec![0, 0, 0, 1, 1, 1], 0).roster;
-        Agreement::of(&roster, &Vec::from_iter(findings.iter().map(|it| it.0).zip(&all)))
+        Agreement::of(&roster, &[], &Vec::from_iter(findings.iter().map(|it| it.0).zip(&all)))
     }
 
     #[test]

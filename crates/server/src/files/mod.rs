@@ -12,8 +12,8 @@ use std::sync::Arc;
 use loft_wire::Vector;
 use serde::{Deserialize, Serialize};
 
-pub use self::agreement::{Agreement, Finding, short_sites};
-pub(crate) use self::agreement::{Findings, POINT_KEY};
+pub(crate) use self::agreement::Findings;
+pub use self::agreement::{Agreement, Finding, Point, short_sites};
 pub(crate) use self::mending::Mending;
 use crate::{Item, Register};
 

@@ -13,10 +13,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use loft_wire::{StreamId, Vector};
 
-use crate::item::{Item, Source};
+use crate::item::{BySource, Item, Source};
 use crate::spool::Spool;
 use crate::stored::Place;
-use crate::workers::RebuildTask;
+use crate::workers::{Need, RebuildTask};
 
 /// No more rulings are read while this many wait.
 const MAX_WAITING_RULINGS: usize = 256;
@@ -72,6 +72,12 @@ impl Merge {
                 self.queues.get(&stream).is_none_or(|it| it.size_bytes <= window_bytes / 4)
             }
         }
+    }
+
+    /// What to read on the way to `aim`, when a source has starved it.
+    pub fn need(&self, starved: Source, aim: &Vector, window_bytes: usize) -> Need {
+        let upto = aim.beyond(&self.loaded).only(|source, _| self.has_room(source, window_bytes));
+        Need { starved, after: self.loaded.clone(), upto, is_scouting: false }
     }
 
     /// Returns whether any of it was new.

@@ -1,9 +1,9 @@
 //! The driver's side of [files](crate::files).
 
 use super::Server;
-use crate::files::{Agreement, Cabinet, FileKind, Finding, Mending, POINT_KEY};
+use crate::files::{Agreement, Cabinet, FileKind, Finding, Mending, Point};
 use crate::message::Message;
-use crate::{Lane, Worker, Write};
+use crate::{Lane, Worker};
 
 impl Server {
     /// Has it keep a cabinet mended, and serve its peers from that. Call it before the first poll, or it keeps no files.
@@ -17,27 +17,36 @@ impl Server {
         self.files.entry(kind).and_modify(|it| it.seek(name));
     }
 
-    /// The change that makes a point. It removes a key that is not there, so it leaves nothing in the register.
-    pub fn point() -> Write {
-        Write { key: POINT_KEY.into(), expected: None, value: None }
+    /// Takes what the driver has found at a point that [`Worker::watch_points`] or [`Worker::watch_interims`] showed it.
+    pub fn handle_finding(&mut self, point: Point, finding: Finding) {
+        self.findings[point as usize].extend([finding]);
     }
 
-    /// Takes what the driver has found at a point that [`Worker::watch_points`] showed it.
-    pub fn handle_finding(&mut self, finding: Finding) {
-        self.findings.add(finding);
-    }
-
-    /// What it knows to have been found at the points after so many rulings, by its roster. Each call asks its peers again.
-    pub fn canvass(&mut self, rulings: u64) -> Agreement {
-        let cx = &mut self.cx;
-        cx.send_each(|_, _| true, &Message::AskFindings { rulings });
+    /// What it knows to have been found at the points after so many rulings, by its roster, for a release that does `without`
+    /// some sites or none. Each call asks its peers again.
+    pub fn canvass(&mut self, rulings: u64, without: &[String]) -> Agreement {
+        let (cx, point) = (&mut self.cx, Point::without(without));
+        let question = match point {
+            Point::Settled => Message::AskFindings { rulings },
+            Point::Interim => Message::AskInterims { rulings },
+        };
+        cx.send_each(|_, _| true, &question);
         let of =
             |server: usize| if server == cx.config.me { &self.findings } else { &cx.peers[server].findings };
-        let all = cx
-            .config
-            .roster
-            .present()
-            .flat_map(|server| of(server).after(rulings).map(move |it| (server, it)));
-        Agreement::of(&cx.config.roster, &Vec::from_iter(all))
+        let found_by = |server| of(server)[point as usize].after(rulings).map(move |it| (server, it));
+        Agreement::of(
+            &cx.config.roster,
+            without,
+            &Vec::from_iter(cx.config.roster.present().flat_map(found_by)),
+        )
+    }
+
+    pub(super) fn tell_findings(&mut self, peer: usize, point: Point, rulings: u64) {
+        let findings = self.findings[point as usize].after(rulings).cloned().collect();
+        let answer = match point {
+            Point::Settled => Message::Findings(findings),
+            Point::Interim => Message::Interims(findings),
+        };
+        self.cx.send(peer, answer);
     }
 }

@@ -7,7 +7,6 @@ use super::Server;
 use crate::context::Context;
 use crate::fetch::Purpose;
 use crate::forks::{Checkup, Forks, Rebuild, Sources};
-use crate::register::send_to_arbiter;
 use crate::spool::Spool;
 use crate::stored::Place;
 use crate::{Lack, Notice, Portion};
@@ -79,6 +78,7 @@ impl Server {
     pub(super) fn rebuild_read(&mut self, server: usize, purpose: Purpose, spool: Spool) {
         match purpose {
             Purpose::Forecast => self.errand.read(&self.cx, server, spool),
+            Purpose::Interim => self.interim.read(&mut self.cx, server, spool),
             _ => self.with_rebuild(purpose, |rebuild, cx| rebuild.read(cx, server, spool)),
         }
         self.is_rebuild_due = true;
@@ -115,10 +115,7 @@ impl Server {
         if was_open && !cx.replica.ledger().doubts.is_open {
             self.shelf.outdate();
         }
-        match (change, self.tenure.office_mut()) {
-            (None, _) => {}
-            (Some(change), Some(office)) => office.request(change),
-            (Some(change), None) => send_to_arbiter(cx, self.chain.arbiter(), change),
-        }
+        change.into_iter().for_each(|change| self.put_to_arbiter(change));
+        self.tick_interim();
     }
 }

@@ -8,6 +8,7 @@ use loft_wire::Vector;
 use super::Server;
 use super::phase::Phase;
 use crate::arbiter::Office;
+use crate::interim::has_majority_without;
 use crate::item::BySource;
 use crate::ledger::Reach;
 use crate::shelf::Room;
@@ -94,7 +95,7 @@ impl Server {
     pub fn status(&self) -> Status {
         let (cx, consensus) = (&self.cx, self.chain.consensus().filter(|_| !self.phase.is_stopped()));
         let (ledger, problem) = (cx.replica.ledger(), self.problem());
-        let mut known = ledger.vector.clone();
+        let (mut known, absent) = (ledger.vector.clone(), self.absent_sites());
         cx.peers.iter().for_each(|peer| known.join(&peer.visible));
         Status {
             role: match self.phase {
@@ -138,6 +139,8 @@ impl Server {
                 .or_else(|| self.awaited_by_probation())
                 .or_else(|| self.awaits())
                 .or_else(|| self.awaited_by_sync()),
+            absent: absent.iter().map(|&site| cx.config.roster.sites[site].clone()).collect(),
+            can_do_without: !absent.contains(&cx.config.site()) && has_majority_without(cx, &absent),
             trailing_rulings: self.settlement.place().done.rulings,
             overdue: ledger.rulings.overdue,
             reach_us: Some(self.settlement.reach_us())

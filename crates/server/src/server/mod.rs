@@ -1,5 +1,6 @@
 //! The server: inputs are routed to its parts here, and `poll` turns what they changed into actions.
 
+mod absence;
 mod adopt;
 mod damage;
 mod fetching;
@@ -33,7 +34,7 @@ use crate::clock::Clock;
 use crate::context::Context;
 use crate::copies::{Copies, Feed};
 use crate::fetch::{Supply, Want};
-use crate::files::{FileKind, Findings, Mending};
+use crate::files::{FileKind, Findings, Mending, Point};
 use crate::forks::{Audit, Forks};
 use crate::gaps::Gaps;
 use crate::join::Join;
@@ -73,6 +74,7 @@ pub struct Server {
     refill: Refill,
     audit: Audit,
     errand: crate::forecast::Errand,
+    interim: crate::interim::Supplier,
     /// The version of the record of forks that the feed starts after.
     forks_version: u64,
     chain: Chain,
@@ -80,7 +82,7 @@ pub struct Server {
     terms_of_office: u64,
     steward: Steward,
     files: BTreeMap<FileKind, Mending>,
-    findings: Findings,
+    findings: [Findings; 2],
     /// The server's time when it last had no visible edit newer than settlement.
     quiet_us: u64,
     requests: Requests,
@@ -143,13 +145,14 @@ impl Server {
             refill: Refill::default(),
             audit: Audit::default(),
             errand: Default::default(),
+            interim: Default::default(),
             forks_version: Forks::version(&cx.replica.ledger().rulings.register),
             chain: Chain::new(consensus),
             marks: Marks::default(),
             terms_of_office: 0,
             steward: Steward::default(),
             files: BTreeMap::new(),
-            findings: Findings::default(),
+            findings: Default::default(),
             quiet_us: 0,
             requests: Requests::default(),
             log: LogTask::default(),
@@ -282,12 +285,10 @@ impl Server {
             }
             Message::Ask(want, ticket) => self.take_request(from, ticket, want),
             Message::Answer(goods, ticket) => self.take_answer(from, ticket, goods),
-            Message::AskFindings { rulings } => {
-                cx.send(from, Message::Findings(self.findings.after(rulings).cloned().collect()))
-            }
-            Message::Findings(findings) => {
-                findings.into_iter().for_each(|it| cx.peers[from].findings.add(it))
-            }
+            Message::AskFindings { rulings } => self.tell_findings(from, Point::Settled, rulings),
+            Message::AskInterims { rulings } => self.tell_findings(from, Point::Interim, rulings),
+            Message::Findings(findings) => cx.peers[from].findings[Point::Settled as usize].extend(findings),
+            Message::Interims(findings) => cx.peers[from].findings[Point::Interim as usize].extend(findings),
             Message::Piece(piece) => cx.take_piece(from, piece),
             Message::Receipt(receipt) => cx.take_receipt(from, receipt),
             Message::AskCut { vector, time_us } => {
@@ -379,6 +380,10 @@ impl Server {
             }
             Finished::Page { copy, ticket, page } => self.copies.page_read(cx, copy, ticket, page),
             Finished::Outdated { copy, reading } => self.copies.read_again(copy, reading),
+            Finished::Interim { standing, is_answer } => {
+                self.interim.heard(standing, is_answer);
+                self.is_rebuild_due |= is_answer;
+            }
             Finished::Exported(loan) => self.supply.trailing_made(cx, loan),
         }
     }

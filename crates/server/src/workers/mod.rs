@@ -6,6 +6,7 @@
 mod archive;
 mod files;
 mod inboxes;
+mod interim;
 mod judge;
 mod library;
 mod live;
@@ -28,6 +29,8 @@ use loft_wire::{Page, Reading, Vector};
 pub(crate) use self::archive::{Archive, ArchiveTask, Read};
 pub(crate) use self::files::FileTask;
 pub(crate) use self::inboxes::{InboxTask, Pager};
+pub use self::interim::Interim;
+pub(crate) use self::interim::{Asker, InterimTask, Keeper, STRIDES_IN_A_STEP, Standing};
 pub(crate) use self::judge::{Case, Cloned, Judge, JudgeTask, Judgement};
 pub(crate) use self::library::{Blobs, Past};
 pub use self::library::{Stacks, is_volume};
@@ -241,6 +244,10 @@ pub(crate) enum Finished {
         differed: bool,
     },
     Progress(Box<Progress>),
+    Interim {
+        standing: Standing,
+        is_answer: bool,
+    },
     Exported(Arc<Loan>),
     Page {
         copy: CopyId,
@@ -363,11 +370,18 @@ impl Worker {
         }
     }
 
-    /// Whenever the trailing copy comes to a [point](crate::Server::point), shows `watcher` the copy before that ruling, and the
+    /// Whenever the trailing copy comes to a [point](crate::Point::Settled), shows `watcher` the copy before that ruling, and the
     /// ruling's number. Every server that works through it shows the same.
     pub fn watch_points(&mut self, watcher: impl FnMut(&Layout, u64) + Send + 'static) {
         if let Some(Machine::Trailing(settler)) = &mut self.machine {
             settler.point_watcher = Some(Box::new(watcher));
+        }
+    }
+
+    /// Likewise shows `watcher` the [interims](crate::Point::Interim) at the points of that kind, or at least the last.
+    pub fn watch_interims(&mut self, watcher: impl FnMut(Interim) + Send + 'static) {
+        if let Some(Machine::Trailing(settler)) = &mut self.machine {
+            settler.interim.point_watcher = Some(Box::new(watcher));
         }
     }
 }

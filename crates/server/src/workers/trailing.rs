@@ -20,10 +20,11 @@ use loft_store::Handle;
 use loft_wire::{Position, Seals, StreamId, Vector};
 use serde::{Deserialize, Serialize};
 
+use super::interim::Base;
 use super::library::{Shelved, Stacks};
-use super::{Blobs, Failure, Finished, Lookups, Past, Task};
+use super::{Blobs, Failure, Finished, InterimTask, Keeper, Lookups, Past, Task};
 use crate::fetch::Purpose;
-use crate::files::POINT_KEY;
+use crate::files::Point;
 use crate::item::{Cut, Decision, Item, Source};
 use crate::spool::{Queue, Spool};
 use crate::stored::{self, Outcome, Place, TRAILING_BLOB, TrailingCheckpoint};
@@ -49,6 +50,8 @@ pub(crate) enum TrailingTask {
     Export,
     /// Makes an understudy, once no cut is in hand. It gives no `Progress`.
     Understudy(Purpose),
+    /// It gives no `Progress`.
+    Interim(InterimTask),
 }
 
 /// A trailing copy for a peer, with the names of the volumes that go with it.
@@ -152,6 +155,7 @@ pub(crate) struct Settler {
     /// Each waits for settlement to reach a time.
     watchers: Vec<(u64, Watcher)>,
     pub point_watcher: Option<PointWatcher>,
+    pub interim: Keeper,
 }
 
 impl Settler {
@@ -180,6 +184,7 @@ impl Settler {
             rebuilds: BTreeSet::new(),
             watchers: Vec::new(),
             point_watcher: None,
+            interim: Keeper::default(),
         }
     }
 
@@ -240,6 +245,11 @@ impl Settler {
                 self.make_understudy(results);
                 return Ok(());
             }
+            TrailingTask::Interim(task) => {
+                self.interim.take(task);
+                results.push(self.advance_interim(true));
+                return Ok(());
+            }
             TrailingTask::Take(spool, seals) => {
                 self.take(spool)?;
                 self.advance(results)?;
@@ -261,7 +271,15 @@ impl Settler {
         self.make_understudy(results);
         let progress = Progress { lender, stirred: self.stirred.replace(BTreeSet::new()), ..self.progress() };
         results.extend([Finished::Blobs(Blobs::of(&self.folder)), Finished::Progress(progress.into())]);
+        results.push(self.advance_interim(false));
         Ok(())
+    }
+
+    fn advance_interim(&mut self, is_answer: bool) -> Finished {
+        let base = Base { trailing: &self.trailing, place: &self.place, record: &self.record };
+        let library = &mut Stacks(self.folder.clone());
+        let standing = self.interim.advance(self.cutting.is_none().then_some(base), library);
+        Finished::Interim { standing, is_answer }
     }
 
     /// Goes over to the incoming copy once its volumes are here, unless this one has caught up. Returns whose it was.
@@ -273,6 +291,7 @@ impl Settler {
         if is_passed(&loan) {
             return Ok(None);
         }
+        self.interim.give_up();
         // The old copy goes first, so that memory never holds both.
         self.trailing = Trailing::new();
         self.trailing = Trailing::load(&loan.checkpoint.trailing)?;
@@ -403,17 +422,24 @@ impl Settler {
 
     fn begin(&mut self, decision: &Decision) -> Result<(), Failure> {
         if let Some(watcher) = &mut self.point_watcher
-            && decision.changes.iter().flat_map(|change| &change.writes).any(|write| write.key == POINT_KEY)
+            && Point::Settled.is_made_by(decision)
         {
             watcher(self.trailing.layout(), decision.number);
         }
         decision.cut.as_ref().inspect(|cut| self.trailing.set_watching(cut.terms.is_some()));
-        self.trailing.note(&Ruling::decode(&decision.ruling)?);
+        let ruling = Ruling::decode(&decision.ruling)?;
+        self.trailing.note(&ruling);
+        self.interim.note(&ruling);
         self.place.judged.join(&decision.deps);
+        if Point::Interim.is_made_by(decision) {
+            let base = Base { trailing: &self.trailing, place: &self.place, record: &self.record };
+            self.interim.add_point(base, decision.number);
+        }
         self.place.outcomes.retain(|outcome| outcome.number > decision.released);
         match decision.cut.clone() {
             None => self.place.done.rulings = decision.number,
             Some(cut) => {
+                self.interim.outdate();
                 self.trailing.set_removal_order(cut.order);
                 self.trailing.set_printing(if cut.is_whole() { Printing::Whole } else { Printing::Short });
                 if !cut.is_whole() {

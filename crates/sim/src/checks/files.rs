@@ -9,8 +9,9 @@ use crate::Tally;
 use crate::cabinet::Files;
 use crate::releases::named_in;
 
-pub fn held_by_most(roster: &Roster, name: &str, holders: &BTreeSet<usize>) -> Checked {
-    for site in roster.servers(Stage::is_old).map(|server| roster.seats[server].site) {
+pub fn held_by_most(roster: &Roster, without: &[String], name: &str, holders: &BTreeSet<usize>) -> Checked {
+    let sites = roster.servers(Stage::is_old).map(|server| roster.seats[server].site);
+    for site in sites.filter(|&site| !without.contains(&roster.sites[site])) {
         for set in [Stage::is_old, Stage::is_new].map(|is_in| BTreeSet::from_iter(roster.set(site, is_in))) {
             let is_majority = 2 * (&set & holders).len() > set.len();
             ensure!(

@@ -8,6 +8,7 @@ pub mod durability;
 pub mod files;
 pub mod forks;
 pub mod inbox;
+pub mod interims;
 pub mod oracle;
 pub mod order;
 pub mod recovery;

@@ -24,31 +24,14 @@ const MOST_NOTED_BYTES: u64 = 1_000;
 
 pub fn settled(history: &History, placed: &Placed, at_rest: &Layout, tally: &mut Tally) -> Checked {
     let kept = &history.saved;
-    let rulings: Vec<_> = history.rulings.iter().map(|ruled| ruled.ruling.clone()).collect();
-    let belated = rulings.iter().flat_map(|ruling| &ruling.belated);
-    let belated: Vec<_> =
-        belated.flat_map(|all| each_of(history, all).map(move |edit| (edit, all))).collect();
-    let word_of = |edit: &Edit| belated.iter().find(|it| it.0 == edit).map(|it| it.1);
     let counted: u64 = history.rulings.iter().map(|ruled| ruled.decision.overdue).sum();
     let found = model::observe(at_rest);
     let edits: Vec<_> = kept.ones().map(|edit| history.edits[edit].edit.clone()).collect();
     if forks::orders(edits.clone()).nth(1).is_some() {
         tally.check("equals the replay, where twins' edits had one time");
     }
-    let had_level_7 = history
-        .rulings
-        .iter()
-        .any(|it| it.decision.cut.as_ref().is_some_and(|cut| cut.level < Level::PLAIN_UNDOS));
-    let rules = [false, true].map(|buries_whole| Twins { fixed: placed.fixed.clone(), buries_whole });
-    let rules = &rules[..1 + usize::from(had_level_7 && !placed.moved.is_empty())];
-    let replays =
-        rules.iter().flat_map(|twins| forks::orders(edits.clone()).map(move |edits| (edits, twins)));
-    let replays =
-        replays.map(|(edits, twins)| model::replay_placing(&Layout::new(), &edits, &rulings, twins, word_of));
-    let replayed = replays.clone().find(|it| *it == found);
-    let nearest = || replays.min_by_key(|it| compare(&found, it).len());
-    let replayed = replayed.or_else(nearest).expect("there is an order");
-    tally.check(match rulings.iter().any(|ruling| !ruling.belated.is_empty()) {
+    let replayed = replay(history, placed, &edits, &history.rulings, &belated(history), &found);
+    tally.check(match history.rulings.iter().any(|ruled| !ruled.ruling.belated.is_empty()) {
         true => "equals the replay, with edits under the last resort",
         false if counted > 0 => "equals the replay, with overdue edits",
         false => "equals the replay, with nothing overdue",
@@ -57,6 +40,37 @@ pub fn settled(history: &History, placed: &Placed, at_rest: &Layout, tally: &mut
     let missed = missed_their_cut(history).intersection(kept).count() as u64;
     ensure!(missed <= counted, Check::Settlement, "{missed} edits missed their cut; {counted} were counted");
     Ok(())
+}
+
+/// Each edit that was settled under the last resort, with the word of that.
+pub fn belated(history: &History) -> Vec<(&Edit, &Belated)> {
+    let words = history.rulings.iter().flat_map(|ruled| &ruled.ruling.belated);
+    words.flat_map(|all| each_of(history, all).map(move |edit| (edit, all))).collect()
+}
+
+/// Some edits in priority order. Where twins leave a choice, it is the one that is nearest to what was found.
+pub fn replay(
+    history: &History,
+    placed: &Placed,
+    edits: &[Edit],
+    rulings: &[Ruled],
+    belated: &[(&Edit, &Belated)],
+    found: &Picture,
+) -> Picture {
+    let rulings: Vec<_> = rulings.iter().map(|ruled| ruled.ruling.clone()).collect();
+    let word_of = |edit: &Edit| belated.iter().find(|it| it.0 == edit).map(|it| it.1);
+    let had_level_7 = history
+        .rulings
+        .iter()
+        .any(|it| it.decision.cut.as_ref().is_some_and(|cut| cut.level < Level::PLAIN_UNDOS));
+    let rules = [false, true].map(|buries_whole| Twins { fixed: placed.fixed.clone(), buries_whole });
+    let rules = &rules[..1 + usize::from(had_level_7 && !placed.moved.is_empty())];
+    let replays =
+        rules.iter().flat_map(|twins| forks::orders(edits.to_vec()).map(move |edits| (edits, twins)));
+    let replays =
+        replays.map(|(edits, twins)| model::replay_placing(&Layout::new(), &edits, &rulings, twins, word_of));
+    let replayed = replays.clone().find(|it| it == found);
+    replayed.or_else(|| replays.min_by_key(|it| compare(found, it).len())).expect("there is an order")
 }
 
 /// A ruling names a stretch of a writer's time. After a fork, that also has edits of another side, which came sooner or later.
@@ -184,7 +198,7 @@ fn missed_their_cut(history: &History) -> Edits {
     history.saved.ones().filter(missed).collect()
 }
 
-fn equal(name: &str, found: &Picture, other_name: &str, expected: &Picture) -> Checked {
+pub fn equal(name: &str, found: &Picture, other_name: &str, expected: &Picture) -> Checked {
     ensure!(
         found == expected,
         Check::Settlement,

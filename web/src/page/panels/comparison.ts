@@ -13,8 +13,7 @@ import { requestJson, sentence } from "../server";
 import { finishTyping } from "../unsaved";
 import { ask, latest } from "../worker";
 import { openSheet } from "./dialog";
-import { isSynced } from "./export";
-import { haveSitesAnswered, unansweredNote } from "./sites";
+import { haveSitesAnswered, isSynced, unansweredNote } from "./sites";
 import { toast } from "./toasts";
 
 /** Of each kind of difference. */

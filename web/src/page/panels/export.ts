@@ -10,9 +10,10 @@ import { h } from "../dom";
 import { download } from "../download";
 import { filterQuery } from "../filter";
 import { request, sentence } from "../server";
-import { ask, latest } from "../worker";
+import { latest } from "../worker";
 import { openSheet } from "./dialog";
 import { numberBox, numberIn } from "./number";
+import { siteNames, waitForSites } from "./sites";
 import { toast } from "./toasts";
 
 const FORMATS = {
@@ -36,13 +37,6 @@ const SETTINGS: Setting[] = [
   { formats: ["pdf"], name: "title", label: "Title", placeholder: "the layout’s name" },
 ];
 const CORNERS = ["Left", "Top", "Right", "Bottom"];
-const SYNC_WAIT_MS = 5000;
-
-/** Whether this tab's edits are saved, and every site has answered, within a few seconds. */
-export function isSynced(): Promise<boolean> {
-  const late = new Promise<boolean>((resolve) => setTimeout(resolve, SYNC_WAIT_MS, false));
-  return Promise.race([ask("sync").then(() => true), late]);
-}
 
 /** `path` and `release` are given to export a release. */
 export function showExport(path = "export", release?: string): void {
@@ -87,7 +81,7 @@ export function showExport(path = "export", release?: string): void {
     Object.assign(state, { textContent: text, className: tone, hidden: false });
   const go = h("button", { class: "button primary", testid: "export-go" }, "Export");
 
-  let waits = path === "export";
+  let [waits, without] = [path === "export", [] as string[]];
   async function write(): Promise<void> {
     const chosen = format.value;
     const isBill = BILLS.includes(chosen);
@@ -99,11 +93,19 @@ export function showExport(path = "export", release?: string): void {
       query.set("region", (await Promise.all(corners.map(numberIn))).join());
     if (where && filtered.checked) query.set("where", where);
     say("Writing the file…", "note busy");
-    if (waits && latest.status?.state !== "refused" && !(await isSynced())) {
+    const sites = waits && latest.status?.state !== "refused" && (await waitForSites(without));
+    if (sites && sites.absent.length > 0) {
+      [without, go.textContent] = [sites.absent, `Export without ${siteNames(sites.absent)}`];
+      throw new Error(
+        `there is no answer from ${siteNames(without)}. The file can have all that the others have saved`,
+      );
+    }
+    if (sites && !sites.isReady) {
       [waits, go.textContent] = [false, "Export anyway"];
       throw new Error("not every site has answered, so the file may lack recent edits, yours among them");
     }
     query.set("sync", String(waits));
+    if (waits && without.length > 0) query.set("without", without.join());
     const answer = await request(`${isBill ? "bom" : path}?${query}`);
     if (answer.headers.get("loft-shapes") === "0") throw new Error("there are no shapes there");
     await refreshKnown();

@@ -11,9 +11,9 @@ import { type Child, fill, h } from "../dom";
 import { Refused, requestJson, sentence } from "../server";
 import { ask, begunHere, call, latest, send } from "../worker";
 import { button, openSheet } from "./dialog";
-import { isSynced } from "./export";
 import { type Answer, NOTHING, outcomeOf, previewOf } from "./import-report";
 import { numberBox, numberIn } from "./number";
+import { isSynced } from "./sites";
 
 const MOST_PARTS_UNDONE = "50000";
 /** More than the file of a ship with as many shapes as a tab holds. */

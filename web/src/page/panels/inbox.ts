@@ -15,6 +15,7 @@ import { ask, on, send } from "../worker";
 import { openBranch } from "./branches";
 import { button } from "./dialog";
 import { mendButton } from "./freezes";
+import { lookForReturns, onReturns, returnRows } from "./returns";
 import { toast } from "./toasts";
 
 const LISTED = 50;
@@ -111,7 +112,7 @@ export function inbox(scope: string): [HTMLElement, HTMLElement] {
       ),
     ),
   );
-  card.append(header, breaches, lateWork, mentions.element, rows, rest);
+  card.append(header, breaches, lateWork, returnRows, mentions.element, rows, rest);
   /** A row stays in the page while its report does, so that no click or focus is lost when others come and go. */
   let made = new Map<string, HTMLElement>();
 
@@ -203,12 +204,17 @@ export function inbox(scope: string): [HTMLElement, HTMLElement] {
   function render(): void {
     const earlier = stored.reports();
     const total = open.count + earlier.length + breaches.childElementCount + lateWork.childElementCount;
-    opener.hidden = total + mentions.count === 0;
+    const releases = returnRows.childElementCount;
+    opener.hidden = total + releases + mentions.count === 0;
     card.hidden ||= opener.hidden;
     opener.ariaExpanded = String(!card.hidden);
-    opener.classList.toggle("only-mentions", total === 0);
-    const counts = [total > 0 && `${total} lost`, mentions.count > 0 && count(mentions.count, "mention")];
-    fill(opener, icon(total > 0 ? "warning" : "comment"), counts.filter(Boolean).join(" · "));
+    opener.classList.toggle("only-mentions", total + releases === 0);
+    const counts = [
+      total > 0 && `${total} lost`,
+      releases > 0 && `${count(releases, "release")} affected`,
+      mentions.count > 0 && count(mentions.count, "mention"),
+    ];
+    fill(opener, icon(total + releases > 0 ? "warning" : "comment"), counts.filter(Boolean).join(" · "));
     const listed = card.hidden ? [] : [...open.reports, ...earlier].slice(0, LISTED);
     const keyed = listed.map((report) => [JSON.stringify(report), report] as const);
     made = new Map(keyed.map(([key, report]) => [key, made.get(key) ?? row(report)]));
@@ -222,6 +228,13 @@ export function inbox(scope: string): [HTMLElement, HTMLElement] {
   }
 
   setInterval(showValues, VALUES_MS);
+  onReturns(render);
+  let hasLooked = false;
+  on("status", ({ state }) => {
+    if (state !== "saved" || hasLooked) return;
+    hasLooked = true;
+    void lookForReturns();
+  });
   on("inbox", (now) => {
     open = now;
     render();

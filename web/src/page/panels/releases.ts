@@ -5,7 +5,7 @@ import { count, when } from "../../model/words";
 import { canEdit, me } from "../access/session";
 import { releaseLink } from "../address";
 import { currentBranch } from "../branch";
-import { fill, h } from "../dom";
+import { type Child, fill, h } from "../dom";
 import { filterQuery } from "../filter";
 import { icon } from "../icons";
 import { postJson, Refused, request, requestJson, sentence } from "../server";
@@ -14,12 +14,15 @@ import { Accepting } from "./accepting";
 import { showComparison } from "./comparison";
 import { showCover } from "./cover";
 import { button, openSheet } from "./dialog";
-import { isSynced, showExport } from "./export";
+import { showExport } from "./export";
 import { showPlan } from "./plan";
+import { lookForReturns } from "./returns";
 import { chooseSistersChanges } from "./sister";
+import { siteNames, waitForSites } from "./sites";
 import { toast } from "./toasts";
 
 const MOST_ACCEPTED = 200;
+const MOST_UNSEEN = 10;
 const ON_BRANCH =
   "Releases are made of the live layout, and compared with it. You are on a branch: publish or leave it to make one.";
 
@@ -43,6 +46,21 @@ function restoreButton(name: string, close: () => void): HTMLElement {
     });
   };
   return button("Restore", restore, { testid: "release-restore", title, disabled: !what });
+}
+
+/** What a release lacks, if it was made without a site. */
+function lacks({ since = {}, unseen = [] }: Release): Child {
+  const sites = Object.entries(since).map(
+    ([site, time]) => `site ${site}, away since ${when(Date.parse(time))}`,
+  );
+  const work = unseen.map(
+    ({ user, edits, shapes }) =>
+      ` It leaves out ${count(edits, "unseen edit")} by ${user}${shapes.length > 0 ? `: ${shapes.slice(0, MOST_UNSEEN).join(", ")}` : ""}.`,
+  );
+  return (
+    sites.length > 0 &&
+    h("p", { class: "caution", testid: "release-without" }, `Made without ${sites.join(" and ")}.`, ...work)
+  );
 }
 
 function row(release: Release, close: () => void): HTMLElement {
@@ -78,6 +96,7 @@ function row(release: Release, close: () => void): HTMLElement {
       note && h("p", {}, note),
       where && h("p", { class: "note" }, `Only where ${where}`),
       h("p", { class: "note" }, `${count(shapes, "shape")}, released by ${user} ${when(Date.parse(time))}`),
+      lacks(release),
       problems > 0 &&
         h(
           "details",
@@ -112,6 +131,7 @@ async function makeRelease(asked: {
   note: string;
   where?: string;
   accept: string[];
+  without?: string[];
 }): Promise<string> {
   const named = (releases: Release[]) => releases.find(({ name }) => name === asked.name);
   const before = await listReleases();
@@ -151,6 +171,7 @@ function form(made: () => Promise<void>, close: () => void): HTMLElement {
     if (tone === "error" && !progress.closest("dialog")?.open)
       toast({ key: "release", tone: "warning", text });
   };
+  let without: string[] = [];
   const submit = async (event: Event) => {
     event.preventDefault();
     make.disabled = true;
@@ -159,13 +180,22 @@ function form(made: () => Promise<void>, close: () => void): HTMLElement {
       note: note.value.trim(),
       where: query && only.checked ? query : undefined,
       accept: accepting.accepted(),
+      without: without.length > 0 ? without : undefined,
     };
     try {
       say("Waiting for every site to compute the same digest…", "note busy");
       // The release must have this tab's own edits, and the server can only know of those that are saved.
-      if (!(await isSynced()))
-        throw new Error("nothing was released: this tab is offline, or a site does not answer");
+      const { isReady, absent } = await waitForSites(without);
+      if (absent.length > 0) {
+        [without, make.textContent] = [absent, `Release without ${siteNames(absent)}`];
+        throw new Error(
+          `nothing was released: there is no answer from ${siteNames(absent)}. A release can have all that the others have saved`,
+        );
+      }
+      if (!isReady) throw new Error("nothing was released: this tab is offline, or a site does not answer");
       const outcome = await makeRelease(asked);
+      if (without.length > 0) void lookForReturns(true);
+      [without, make.textContent] = [[], "Release"];
       element.reset();
       await made();
       say(`${outcome} It will never change.`);
@@ -221,7 +251,8 @@ export function showReleases(): void {
 }
 
 /** Stands in the toolbar's place while a release is shown. */
-export function releaseBar({ name, note, user, time, where, digest }: Release): HTMLElement {
+export function releaseBar(release: Release): HTMLElement {
+  const { name, note, user, time, where, digest } = release;
   const leave = () => location.assign(releaseLink(null));
   return h(
     "div",
@@ -237,6 +268,7 @@ export function releaseBar({ name, note, user, time, where, digest }: Release): 
       h("b", {}, name),
       h("p", { class: "note" }, `Read-only. Released by ${user} ${when(Date.parse(time))}`),
       where && h("p", { class: "note" }, `Only where ${where}`),
+      lacks(release),
     ),
     button("Compare", () => showComparison(name), { testid: "release-bar-compare" }),
     button("Back to the layout", leave, { class: "primary", testid: "release-leave" }),

@@ -86,6 +86,10 @@ pub fn title_block(pen: &mut Pen, sheet: &Sheet, view: View, heading: &str, rema
     ] {
         pen.write_in(text, [left + PADDING, top + down], font, scale - left - 2.0 * PADDING);
     }
+    if let Some(absence) = &options.absence {
+        let at = [left + PADDING, top + TITLE_HEIGHT + PADDING + FONT / 2.0];
+        pen.write_in(&format!("Made {absence}"), at, FONT, right - left - 2.0 * PADDING);
+    }
     let (start, length) = (scale + PADDING, round_length(view));
     let texts = [
         (heading, 5.0, 5.0),

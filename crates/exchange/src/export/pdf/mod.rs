@@ -59,7 +59,7 @@ pub fn write(sheet: &Sheet, output: &mut impl Write) -> io::Result<Option<Shortf
     let set = Set { sheet, figures, tiles, weight_mm: sheet.line_weight_mm() };
 
     let (mut document, mut lettering) = (Document::new(), Lettering::new());
-    let release = options.release.as_ref().map(ToString::to_string).unwrap_or_default();
+    let release = options.provenance().unwrap_or_default();
     document.set_metadata(
         Metadata::new().creator("Loft".into()).title(options.title.clone()).description(release),
     );

@@ -61,7 +61,7 @@ pub fn signal(pid: u32, signal: Signal) {
 pub struct Process {
     pub child: Child,
     pub lines: Receiver<String>,
-    error_lines: Receiver<String>,
+    pub error_lines: Receiver<String>,
 }
 
 impl Process {

@@ -12,6 +12,7 @@ mod releases;
 mod restored_past;
 mod stored;
 mod stored_plant;
+mod without;
 
 use std::path::PathBuf;
 use std::process::Command;

@@ -1,0 +1,176 @@
+//! Releases, papers and syncs that do without a site.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use super::{beside, command, json_of, offline, output_of, run, run_incomplete};
+use crate::harness::{Api, Cluster, Copy, Process, assert_converged, eventually, failure_of};
+
+fn cut_off(cluster: &Cluster, site: &str, others: &[&str]) {
+    cluster.cut(&Vec::from_iter(others.iter().flat_map(|&other| [(site, other), (other, site)])));
+}
+
+fn set(attribute: &str, value: u64) -> Value {
+    json!({"op": "set", "values": {attribute: value}})
+}
+
+/// A client that cannot leave its site.
+fn copy_at(cluster: &Cluster, site: &str) -> Copy {
+    cluster.copy_of(&format!("{site}-1"))
+}
+
+fn x_in(file: &str, shape: &str) -> Value {
+    let mut lines = file.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    lines.find(|line| line["shape"] == shape).unwrap()["x"].clone()
+}
+
+/// B hangs on A, and D on C. Then c is cut off, where C is moved and E deleted. At b, A is moved while a is offline, and a
+/// then removes both ties. So a's keep for B is wrong now, and that for D once c is back.
+fn after_a_cut() -> (Cluster, [Copy; 3]) {
+    let cluster = Cluster::start(&["--servers", "1", "--allow-faults"]);
+    let [mut a, mut b, mut c] = ["a", "b", "c"].map(|site| copy_at(&cluster, site));
+    ["A", "B", "C", "D", "E", "F", "G"].into_iter().for_each(|shape| a.save_box(shape, 0));
+    a.save(json!({"op": "define", "constraint": "ab", "eq": "B.x = A.x + 10"}));
+    a.save(json!({"op": "define", "constraint": "cd", "eq": "D.x = C.x + 10"}));
+    [&mut a, &mut b, &mut c].into_iter().for_each(|copy| _ = copy.sync());
+    cut_off(&cluster, "c", &["a", "b"]);
+    eventually("c is away", || cluster.status_of("a-1")["status"]["server"]["absent"] == json!(["c"]));
+    c.save(set("C.x", 500));
+    c.save(json!({"op": "delete", "shape": "E"}));
+    c.save_box("H", 1);
+    a.ask(json!({"op": "offline"}), "offline");
+    b.save(set("A.x", 100));
+    // Nothing that a has seen makes its edits the later ones, so its clock must be well past those.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    let removals = ["ab", "cd"].map(|tie| a.edit(json!({"op": "remove", "constraint": tie})));
+    a.ask(json!({"op": "online"}), "online");
+    removals.iter().for_each(|id| a.wait_until_saved(id));
+    (cluster, [a, b, c])
+}
+
+#[test]
+fn a_command_says_which_site_it_waits_for_and_what_to_do() {
+    let cluster = Cluster::start(&["--servers", "1", "--allow-faults"]);
+    cut_off(&cluster, "c", &["a", "b"]);
+    let says = |words: &str, advice: &str| {
+        let process = Process::start(&mut command(&cluster, words));
+        eventually(words, || process.error_lines.try_iter().any(|line| line.contains(advice)));
+    };
+    for words in ["export", "bom", "problems", "release create r", "freeze f --where x=0", "backup create b"]
+    {
+        says(words, "waiting for site c, out of a-1's reach. `--without c` goes on");
+    }
+    says(
+        "export --site c",
+        "waiting for site a and site b, out of c-1's reach. Going on without needs a majority",
+    );
+    let late = Api::at(&cluster, "a-1").expect(504, "export?timeout_ms=100", None);
+    assert_eq!(late["absent"], json!(["c"]));
+    for (words, cause) in [
+        ("bom --without z", "no site z"),
+        ("bom --without b,c", "no majority"),
+        ("bom --without c --site c", "cannot answer without itself"),
+    ] {
+        assert!(failure_of(&mut command(&cluster, words)).contains(cause), "{words}");
+    }
+}
+
+#[test]
+fn papers_and_syncs_without_a_site_have_the_priority_order_of_the_rest_and_say_what_they_lack() {
+    let (cluster, [mut a, mut b, c]) = after_a_cut();
+    let file = run_incomplete(&cluster, "export --without c");
+    assert_eq!(["A", "B", "C", "D"].map(|shape| x_in(&file, shape)), [100, 110, 0, 10]);
+    for words in ["bom", "problems", "export --format svg", "export --format dxf", "export --format csv"] {
+        assert!(
+            run(&cluster, &format!("{words} --without c")).contains("without site c since 20"),
+            "{words}"
+        );
+    }
+    let values = Api::at(&cluster, "b-1").get("values?attr=B.x&without=c");
+    assert_eq!((&values["values"]["B.x"], &values["without"]), (&json!(110), &json!(["c"])));
+    for copy in [&mut a, &mut b] {
+        assert_eq!(copy.ask(json!({"op": "sync", "without": ["c"]}), "synced")["without"], json!(["c"]));
+        assert_eq!(["A.x", "B.x", "D.x"].map(|it| copy.get(it)), [100, 110, 10]);
+    }
+    a.ask(json!({"op": "sync", "timeout_ms": 100}), "timeout");
+    run(&cluster, "freeze f --where id=\"G\" --without c");
+    assert!(run(&cluster, "backup create part.loftbackup --without c").contains("made without site c"));
+    let restored = Cluster::start(&[
+        "--sites",
+        "1",
+        "--servers",
+        "1",
+        "--restore",
+        beside(&cluster, "part.loftbackup").to_str().unwrap(),
+    ]);
+    assert_eq!(restored.copy("a").get("B.x"), 110);
+
+    cluster.cut(&[]);
+    let mut copies = [a, b, c];
+    assert_converged(&mut copies);
+    assert_eq!(["B.x", "C.x", "D.x"].map(|it| copies[0].get(it)), [110, 500, 510]);
+}
+
+#[test]
+fn a_release_without_a_site_reaches_it_unchanged_and_its_maker_hears_what_the_return_changed() {
+    let (mut cluster, [mut a, _b, _c]) = after_a_cut();
+    let release = json_of(&cluster, "release create r1 --without c");
+    assert_eq!((&release["without"], &release["sites"]), (&json!(["c"]), &json!(["a", "b"])));
+    let file = run_incomplete(&cluster, "release export r1");
+    assert_eq!(["B", "C", "D", "E"].map(|shape| x_in(&file, shape)), [110, 0, 10, 0]);
+    assert!(run(&cluster, "bom --release r1").contains("without site c since 20"));
+    fs::write(beside(&cluster, "r1.jsonl"), &file).unwrap();
+    run(&cluster, "release export r1 -o r1.svg");
+    assert!(fs::read_to_string(beside(&cluster, "r1.svg")).unwrap().contains("[without site c since 20"));
+    let digest = release["digest"].as_str().unwrap();
+    output_of(offline(&cluster, &format!("release verify r1.svg --layout r1.jsonl --digest {digest}")));
+    a.save(set("F.x", 7));
+
+    cluster.cut(&[]);
+    let entry = || {
+        let entries = json_of(&cluster, "inbox")["entries"].as_array().unwrap().clone();
+        entries.into_iter().find(|it| it["kind"] == "release")
+    };
+    eventually("its maker is told", || entry().is_some());
+    let told = entry().unwrap();
+    assert_eq!(
+        [&told["shapes"], &told["added"], &told["sure"]],
+        [&json!(["C", "D", "E"]), &json!(1), &json!(true)]
+    );
+    let api = Api::at(&cluster, "c-1");
+    eventually("the editor is told at c", || api.get("returns")["entries"] == json!([told]));
+    run(&cluster, "inbox --dismiss release-r1");
+    assert_eq!(entry(), None);
+    assert_eq!(json_of(&cluster, "release list")["releases"], json!([release]));
+
+    let stored = cluster.folder("c-1").join(format!("release.{}", release["state"].as_str().unwrap()));
+    eventually("c has the release", || stored.exists());
+    ["a-1", "b-1"].into_iter().for_each(|name| cluster.kill(name));
+    assert_eq!(run_incomplete(&cluster, "release export r1 --site c"), file);
+}
+
+#[test]
+fn a_release_without_a_dead_site_of_six_names_the_unseen_work() {
+    let mut cluster = Cluster::start(&["--sites", "6", "--servers", "1", "--allow-faults"]);
+    let mut copy = cluster.copy("f");
+    ["A", "B"].into_iter().for_each(|shape| copy.save_box(shape, 0));
+    copy.sync();
+    cut_off(&cluster, "f", &["a", "b", "c", "d", "e"]);
+    eventually("f is away", || cluster.status_of("a-1")["status"]["server"]["absent"] == json!(["f"]));
+    copy.save(set("A.x", 1));
+    cluster.kill("f-1");
+    let id = copy.edit(set("B.x", 2));
+    assert_eq!(copy.saved_event(&id)["unseen"], true);
+
+    let release = json_of(&cluster, "release create r1 --without f");
+    assert_eq!(release["unseen"], json!([{"user": "admin", "edits": 1, "shapes": ["B"], "more": 0}]));
+    assert!(run(&cluster, "bom --release r1").contains("leaves out unseen work: 1 edit by admin (B)"));
+    assert_eq!(run(&cluster, "release show r1 A.x B.x").trim(), r#"{"A.x":0,"B.x":0}"#);
+
+    cluster.cut(&[]);
+    cluster.restart("f-1");
+    let outcome = || json_of(&cluster, "release list")["returns"][0]["outcome"].clone();
+    eventually("the return is worked out", || !outcome().is_null());
+    assert_eq!(outcome()["shapes"], json!(["A", "B"]));
+}
