@@ -1586,7 +1586,7 @@ components:
         more: { type: integer, description: "How many are responsible beyond the 64 in `with`." }
         message: { type: string }
 
-    EntryKey: { type: string, pattern: "^(work~|name~|mention-)" }
+    EntryKey: { type: string, pattern: "^(work~|name~|mention-|release-)" }
     Choice:
       type: object
       required: [entries]

@@ -108,6 +108,8 @@ pub enum Owed {
     Saved,
     /// All that this server's site had acknowledged when the server was last started again.
     ByServer(String),
+    /// All that the sites but this one had saved when it was asked for, unless that was `unseen`.
+    Without(String),
 }
 
 /// A request, by its meaning.

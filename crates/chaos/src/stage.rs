@@ -86,8 +86,11 @@ impl Stage {
         _ = process.kill();
         process.wait()?;
         // A backup that says what it lacks is judged by the rest, and so is a status that finds fault.
-        let outcome = if let (_, Some(0)) | ("backup", Some(3)) | ("status", Some(3 | 4)) =
-            (words[0], status?.code())
+        let is_without = fs::read_to_string(&errors)?.contains("cannot say that it is without");
+        let outcome = if let (_, Some(0), _)
+        | ("backup", Some(3), _)
+        | ("status", Some(3 | 4), _)
+        | (_, Some(3), true) = (words[0], status?.code(), is_without)
         {
             Ok(fs::read_to_string(&output)?)
         } else {

@@ -57,6 +57,12 @@ fn what_need_not_wait_goes_on_under_the_last_third_of_the_lasting_faults() {
 }
 
 #[test]
+fn five_sites_release_without_the_sixth() {
+    let options = "--seconds 5 --clients 1 --rate 5 --patience 600 --errands releases --faults lasting-absence -- --sites 6 --servers 1";
+    assert_holds(&Vec::from_iter(options.split(' ')), "lasting-absence", &["answers_without_a_site"]);
+}
+
+#[test]
 fn every_promise_holds_under_every_kind_of_fault() {
     let mut dir = tempfile::tempdir().unwrap();
     // The evidence stays if an assertion fails.

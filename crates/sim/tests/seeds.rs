@@ -83,6 +83,8 @@ fn the_fixed_seeds_keep_every_promise_and_reach_every_path() {
         "synced while a minority of every site had hung disks",
         "synced while a minority of every site reached only other sites",
         "synced while two sites could not reach each other",
+        "released while one of three or four sites was away",
+        "an answer without a site equals the replay",
     ] {
         assert!(summary.tally.times(Section::Check, fault) > 0, "no seed {fault}");
     }
@@ -162,7 +164,11 @@ fn a_ring_or_a_line_of_sites_keeps_every_promise() {
     let kinds = [(FIRST_RING_SEED, 150), (FIRST_CHANGING_SEED + FIRST_RING_SEED, 50)];
     let seeds = kinds.into_iter().flat_map(|(first, count)| first..first + count);
     let summary = passing(seeds);
-    for check in ["synced in a ring of five or more sites", "synced in a line of five or more sites"] {
+    for check in [
+        "synced in a ring of five or more sites",
+        "synced in a line of five or more sites",
+        "released while some of five or more sites were away",
+    ] {
         assert!(summary.tally.times(Section::Check, check) > 0, "{check}");
     }
 }

@@ -10,6 +10,7 @@ mod bulk;
 mod freezes;
 mod releases;
 mod users;
+mod without;
 
 use std::collections::BTreeSet;
 use std::fs;

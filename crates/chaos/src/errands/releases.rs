@@ -102,11 +102,24 @@ impl Errands<'_> {
 
     /// Returns the digest.
     fn create(&self, name: &str, rng: &mut ChaCha8Rng) -> Result<Result<String, String>> {
+        self.create_at(&self.stage.http.any_node(rng)?, name, &[])
+    }
+
+    pub(super) fn create_at(
+        &self,
+        node: &Node,
+        name: &str,
+        without: &[&str],
+    ) -> Result<Result<String, String>> {
         let accept = self.accepted.lock().unwrap().clone();
-        let (body, token) = (Some(json!({"name": name, "accept": accept})), self.stage.token.get());
+        let mut body = json!({"name": name, "accept": accept});
+        if !without.is_empty() {
+            body["without"] = json!(without);
+        }
+        let (body, token) = (Some(body), self.stage.token.get());
         let call = Call { route: "releases".into(), body, token, timeout: Some(self.stage.patience) };
         let is_taken = self.releases.lock().unwrap().iter().any(|(taken, _)| taken == name);
-        let answer = match self.stage.http.try_at(&self.stage.http.any_node(rng)?, &call) {
+        let answer = match self.stage.http.try_at(node, &call) {
             Ok(answer) if is_taken && answer.json()["reason"] == "exists" => {
                 return Ok(Err(answer.to_string()));
             }

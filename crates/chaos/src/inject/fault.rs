@@ -81,6 +81,8 @@ pub enum Fault {
     LastingEightTwoEmpty,
     /// Every server is killed, and two of each site come back
     LastingSixBack,
+    /// A site is cut off and then dies, and the others release without it. It takes three sites or more, of any size
+    LastingAbsence,
 }
 
 impl Fault {
@@ -96,7 +98,7 @@ impl Fault {
         Fault::all().into_iter().filter(is_brief).collect()
     }
 
-    /// Whether it stays until the cluster has shown progress under it. That takes three sites of three servers.
+    /// Whether it stays until the cluster has shown progress under it. Most take three sites of three servers.
     pub fn is_lasting(self) -> bool {
         self >= Fault::LastingKill
     }

@@ -20,7 +20,7 @@ use crate::trial::in_parallel;
 use crate::workload::Action;
 
 /// Progress counts only after this long: once servers have noticed the fault, and what was under way has drained.
-const ONSET_MS: u64 = 3000;
+pub(super) const ONSET_MS: u64 = 3000;
 
 impl Injector<'_> {
     /// Gives each lasting kind of fault one turn, if the cluster has three sites of three servers.
@@ -30,7 +30,11 @@ impl Injector<'_> {
         let mut deck = Vec::from_iter(faults.iter().copied().filter(|fault| fault.is_lasting()));
         deck.shuffle(&mut rng);
         for fault in deck.into_iter().take_while(|_| !interrupted.load(SeqCst)) {
-            let Some(mut grid) = shuffled_grid(&roster, &mut rng) else { break };
+            if fault == Fault::LastingAbsence {
+                self.outlast_absence(&roster, &mut rng)?;
+                continue;
+            }
+            let Some(mut grid) = shuffled_grid(&roster, &mut rng) else { continue };
             let arbiter = self.wait_until_whole()?;
             // Two times in three, the arbiter is among the victims.
             if rng.random_ratio(2, 3) {
@@ -54,7 +58,7 @@ impl Injector<'_> {
         Ok(())
     }
 
-    fn bring_about(&self, outage: &Outage) -> Result<()> {
+    pub(super) fn bring_about(&self, outage: &Outage) -> Result<()> {
         *self.stage.http.frozen.lock().unwrap() =
             outage.frozen.iter().map(|node| node.name.clone()).collect();
         self.cluster.set_paused(&outage.frozen, true)?;
@@ -64,7 +68,7 @@ impl Injector<'_> {
         self.restart(&outage.restarted)
     }
 
-    fn end(&self, outage: &Outage) -> Result<()> {
+    pub(super) fn end(&self, outage: &Outage) -> Result<()> {
         self.cluster.cut(&[])?;
         self.cluster.set_paused(&outage.frozen, false)?;
         self.stage.http.frozen.lock().unwrap().clear();
@@ -131,7 +135,7 @@ impl Injector<'_> {
     }
 
     /// Waits until no server counts as a fault of its site any more, and returns the arbiter's name.
-    fn wait_until_whole(&self) -> Result<String> {
+    pub(super) fn wait_until_whole(&self) -> Result<String> {
         let is_arbiter = |node: &&Value| node["server"]["role"] == "arbiter";
         let status = self.wait_for_status(|status| {
             let is_sound = |it: &Value| {

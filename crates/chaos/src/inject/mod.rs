@@ -4,6 +4,7 @@
 //! No site ever has more than a minority of disks that lack something: after each fault on servers, a client that
 //! can reach only a returned server must open and sync there before the next one begins.
 
+mod absence;
 mod changes;
 mod fault;
 mod folders;

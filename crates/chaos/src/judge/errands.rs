@@ -19,6 +19,7 @@ impl Judge {
         hash: Option<String>,
     ) {
         self.report.count(match (&hash, owes) {
+            (_, Owed::Without(_)) => "answers_without_a_site",
             (Some(_), _) => "releases_and_backups",
             (None, Owed::Saved) => "http_syncs",
             (None, _) => "http_reads",
@@ -31,6 +32,16 @@ impl Judge {
             Owed::Nothing => {}
             Owed::Edit(edit) => raise(&mut floor, *edit),
             Owed::Saved => floor = saved,
+            Owed::Without(site) => {
+                for (run, &count) in saved.iter().enumerate() {
+                    let is_owed = |&number: &usize| {
+                        let savers = self.ledger.edit((run, number)).map(|made| &made.savers);
+                        let own = self.ledger.authors.get(&run).map(|it| &it.site).filter(|&own| own != site);
+                        savers.zip(own).is_some_and(|(savers, own)| savers.iter().eq([own]))
+                    };
+                    raise(&mut floor, (run, (1..=count).rfind(is_owed).unwrap_or(0)));
+                }
+            }
             Owed::ByServer(server) => {
                 if let Some(returned) = self.returns.get(server) {
                     returned.judge(&state, &mut self.ledger, &mut self.report);

@@ -24,11 +24,13 @@ fn shown(label: &str, owes: Owed, counters: [usize; 5], token: i64, hash: Option
 #[test]
 fn a_server_shows_less_than_it_owes() {
     let (label, behind) = ("at a returned server", [1, 4, 5, 0, 0]);
-    for owes in [Owed::Saved, Owed::Edit((2, 6)), Owed::ByServer("b1".into())] {
+    for owes in [Owed::Saved, Owed::Edit((2, 6)), Owed::ByServer("b1".into()), Owed::Without("c".into())] {
         assert_eq!(shown(label, owes.clone(), [1, 4, 6, 0, 0], 300, None), []);
         assert_eq!(shown(label, owes, behind, 300, None), [Rule::Stale]);
     }
-    assert_eq!(shown(label, Owed::Nothing, behind, 300, None), []);
+    for owes in [Owed::Nothing, Owed::Without("b".into())] {
+        assert_eq!(shown(label, owes, behind, 300, None), []);
+    }
 }
 
 #[test]

@@ -35,7 +35,7 @@ fn after_a_cut() -> (Cluster, [Copy; 3]) {
     a.save(json!({"op": "define", "constraint": "cd", "eq": "D.x = C.x + 10"}));
     [&mut a, &mut b, &mut c].into_iter().for_each(|copy| _ = copy.sync());
     cut_off(&cluster, "c", &["a", "b"]);
-    eventually("c is away", || cluster.status_of("a-1")["status"]["server"]["absent"] == json!(["c"]));
+    eventually("c is away", || cluster.status_of("a-1")["server"]["absent"] == json!(["c"]));
     c.save(set("C.x", 500));
     c.save(json!({"op": "delete", "shape": "E"}));
     c.save_box("H", 1);
@@ -157,7 +157,7 @@ fn a_release_without_a_dead_site_of_six_names_the_unseen_work() {
     ["A", "B"].into_iter().for_each(|shape| copy.save_box(shape, 0));
     copy.sync();
     cut_off(&cluster, "f", &["a", "b", "c", "d", "e"]);
-    eventually("f is away", || cluster.status_of("a-1")["status"]["server"]["absent"] == json!(["f"]));
+    eventually("f is away", || cluster.status_of("a-1")["server"]["absent"] == json!(["f"]));
     copy.save(set("A.x", 1));
     cluster.kill("f-1");
     let id = copy.edit(set("B.x", 2));

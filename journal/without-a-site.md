@@ -1,0 +1,46 @@
+# Without a site
+
+**Problem.** With one site of six cut off, the other five saved edits and got verdicts, but a release was refused after 20 s, a bill after 10, and `export` hung.
+All of those wait for a cut, and a cut waits for the lowest of all sites' marks.
+
+**Rule.** Whoever cannot wait names the sites to do without, and gets the priority order of all that the others show. Nothing later depends on that answer.
+
+## Where the answer comes from
+
+| option | why not, or why |
+|---|---|
+| The live layout | Its keeps are its authors'. A tie that is removed beside a concurrent move leaves a shape where the priority order does not: 6,907 times in a half-hour's cut at the peak |
+| Cut without the site, and take its edits as overdue | Everything downstream would work as it is. But to answer in 10 s after an hour, cuts must go on unasked, in every partition, so every heal becomes a replay. That needs the whole past since the cut, whatever the budget: volumes in place of the log, and the returning site must fetch them all. Deposits would all be overdue too. Not built |
+| A [forecast](a-forecast-of-settlement.md) for each question | 5 s for each minute of the cut |
+| Provisional cuts in the rulings, which a second trailing copy follows | Every server would have the same bytes. But a checkpoint of the trailing copy could then not pass them, or must hold both copies. Not built |
+| **A forecast that each server keeps up while cuts wait** | Chosen. The trailing lane is idle then, so it costs no more processor time than an ordinary day |
+
+It takes only batches that a ruling depends on, so a late verdict never overrules it. Drags call for no ruling, so the arbiter makes an empty one now and then.
+
+**Exactness.** A forecast keeps 64 MiB of past in memory, and takes an older edit by the last resort. That will do for the activity, but not for a release. So such an edit makes an interim begin again, and read the stragglers first, as a real cut does.
+Spilling its past to disk would have avoided that, and doubled what a cut takes there.
+My first version cut 5 s behind the newest edit that it held. That may be one which the trailing copy had buffered, far ahead of a slow site's unread batches, and it would then have begun again for ever. It goes by what it has read.
+
+**One state.** Servers begin their interims at different moments, so their cuts fall differently, and a corrected slot has its cut's bound for a version. The digest covers that, a release's file is named by it, and a sister ship is seeded from it.
+I thought of agreeing on the exported values alone, and of having the leader hand its file round, which checks a copy and not a computation. Instead each server gives every keep one version, and drops the empty slots. The simulator fails on any two that then differ.
+
+## A copy's `sync`
+
+A copy has its authors' keeps until corrections come, and those come only from committed cuts.
+
+| option | why not, or why |
+|---|---|
+| Promise edits and verdicts only | A script would read a wrong coordinate just after `synced` |
+| Release provisional corrections in rulings | All copies would show them. But the trailing copy must then remember each one, to supersede it at the heal, and so must every rebuild after a fork. Not built |
+| Read from the server's snapshot until the next request | A script that waits for a colleague's edit would wait for ever |
+| **The server gives the keeps, and reads go by them** | Chosen. They merge by version, so later edits show. The copy asks for a whole `sync` behind the script's back, and drops them when that ends |
+
+## Telling the maker
+
+Comparing the release with the present layout would blame the site for all that colleagues did meanwhile. An interim of the release and the returning edits alone would be exact, and costs a replay of the whole cut for each release.
+So the arbiter reads the absent site's batches from the log, applies them to the release as any copy would, and lists what differs both there and in the settled layout.
+That missed a shape which the returning site had moved by a tie that was removed later, since the removal's keep holds it. So the settled keeps are taken too. A correction that has another cause can thus add a shape to the list, if it has changed anyway.
+
+## What the simulator found
+
+Of the first 400 seeds, seven failed, all in the checker: it had never seen a layout in the middle of an import, and left out hidden checks.
