@@ -79,7 +79,7 @@ impl Quest {
         }
         if !has_majority_without(cx, &sites) {
             return Err(Indispensable::Majority);
-        } else if cx.replica.ledger().level() < Level::INTERIMS {
+        } else if cx.replica.ledger().rulings.register.level() < Some(Level::INTERIMS) {
             return Err(Indispensable::Level);
         }
         sites.sort_unstable();
@@ -188,7 +188,7 @@ impl Supplier {
         let (ledger, stride) = (cx.replica.ledger(), cx.config.cut_step_edits.div_ceil(STRIDES_IN_A_STEP));
         let lead_over = |other: &Vector| ledger.vector.batches().lead_over(other);
         let is_wanted = is_held_up
-            && ledger.level() >= Level::INTERIMS
+            && ledger.rulings.register.level() >= Some(Level::INTERIMS)
             && lead_over(&ledger.rulings.last_cut().batches) >= STANDING_STRIDES * stride;
         let is_due =
             is_wanted && cx.now_us() >= self.next_nudge_us && lead_over(&ledger.rulings.judged) >= stride;

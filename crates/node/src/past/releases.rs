@@ -151,8 +151,12 @@ async fn problems(mut call: Call, State(node): Asked, Path((_, name)): Named) ->
 async fn list(mut call: Call, State(node): Asked) -> Result<Response, Problem> {
     catch_up(&node, &mut call).await?;
     let (register, is_current) = freshest(&node).await?;
-    Ok(Json(json!({"releases": all(&register), "complete": is_current, "returns": returns::all(&register)}))
-        .into_response())
+    let (mut list, returns) =
+        (json!({"releases": all(&register), "complete": is_current}), returns::all(&register));
+    if !returns.is_empty() {
+        list["returns"] = json!(returns);
+    }
+    Ok(Json(list).into_response())
 }
 
 async fn create(call: Call, State(node): Asked, body: Body) -> Result<Json<Release>, Problem> {

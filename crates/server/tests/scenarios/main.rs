@@ -15,6 +15,7 @@ mod forecast;
 mod forks;
 mod history;
 mod inbox;
+mod interim;
 mod lasting;
 mod members;
 mod missing;

@@ -1,0 +1,71 @@
+//! An answer without a site is exact, and costs no more after a long cut.
+
+use std::sync::mpsc;
+
+use loft_layout::{Layout, Value};
+use loft_server::{Config, Indispensable, Lane};
+
+use crate::arbiter::link;
+use crate::cluster::{Cluster, SECOND};
+use crate::copy::{remove, set};
+
+/// The memory has only the last few seconds of edits, and an interim not many more.
+fn forgetful(config: &mut Config) {
+    (config.cut_step_edits, config.window_bytes, config.recent_bytes) = (64, 500, 20_000);
+}
+
+fn without_the_east(cluster: &mut Cluster, server: usize) -> Layout {
+    let mut quest = cluster.parts(server).0.seek_without(&["2".into()]).unwrap();
+    let (reply, answer) = mpsc::channel();
+    let mut reply = Some(reply);
+    for _ in 0..600 {
+        if cluster.parts(server).0.pursue(&mut quest).is_some()
+            && let Some(reply) = reply.take()
+        {
+            cluster.parts(server).0.ask_interim(move |interim| _ = reply.send(interim));
+        }
+        cluster.run(SECOND / 10);
+        if let Ok(interim) = answer.try_recv() {
+            return interim.forecast.into_state();
+        }
+    }
+    panic!("s{server} gave no answer")
+}
+
+/// The east is cut off. A laptop moves A offline, and the west then frees B and works on for minutes.
+fn after_a_long_cut() -> (Cluster, usize) {
+    let mut cluster = Cluster::tuned(3, 1, forgetful);
+    assert_eq!(cluster.parts(0).0.seek_without(&["2".into()]).err(), Some(Indispensable::Level));
+    cluster.raise();
+    let (west, laptop) = link(&mut cluster, 0, 1);
+    cluster.isolate(&[2]);
+    cluster.run(5 * SECOND);
+    cluster.copies[laptop].connection = None;
+    cluster.edit(laptop, set("A.x", 7));
+    cluster.run(SECOND);
+    cluster.save(west, remove("ab"));
+    for step in 1..=600 {
+        cluster.save(west, set("C.x", step));
+        cluster.run(SECOND / 5);
+    }
+    (cluster, laptop)
+}
+
+#[test]
+fn an_answer_after_a_long_cut_reads_nothing_from_the_disk() {
+    let (mut cluster, _) = after_a_long_cut();
+    cluster.nodes[0].stalled = Some(Lane::Archive);
+    let layout = without_the_east(&mut cluster, 0);
+    assert_eq!(layout.get("C.x"), cluster.copies[0].layout.get("C.x"));
+}
+
+#[test]
+fn an_edit_from_before_an_interims_memory_takes_its_place() {
+    let (mut cluster, laptop) = after_a_long_cut();
+    assert_eq!(without_the_east(&mut cluster, 0).get("B.x"), Some(Value::Number(0)));
+    cluster.connect(laptop, 1);
+    cluster.run(5 * SECOND);
+    let [one, other] = [0, 1].map(|server| without_the_east(&mut cluster, server));
+    assert_ne!(one.get("A.x"), Some(Value::Number(0)));
+    assert_eq!((one.get("B.x"), one.digest()), (one.get("A.x"), other.digest()));
+}
