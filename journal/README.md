@@ -118,6 +118,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Who moved it: activity by going back](activity.md)
 - [A forecast of settlement](a-forecast-of-settlement.md)
 - [Without a site](without-a-site.md)
+- [Packing a long cut](packing-a-long-cut.md)
 - [Taking a change back, restoring shapes, and sisters](taking-back.md)
 - [What is in force: take-backs that cross other edits](what-is-in-force.md)
 - [Branches](branches.md)

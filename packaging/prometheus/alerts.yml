@@ -97,6 +97,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is past its disk budget, as when settlement waits. See that its disk has room."
 
+      - alert: LoftRoomRunningOut
+        expr: loft_room_left_seconds < 12 * 3600
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "While settlement waits, {{ $labels.instance }} has room for {{ $value | humanizeDuration }} more. End the wait, or add space."
+
       - alert: LoftCertificateExpiring
         expr: loft_certificate_expiring == 1
         labels: { severity: page }

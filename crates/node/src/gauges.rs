@@ -78,6 +78,11 @@ fn of_server(server: &loft_server::Status) -> Vec<MetricFamily> {
             server.awaits.is_some(),
         ),
         gauge("loft_over_budget", "Whether the data folder is past its disk budget.", server.over_budget),
+        gauge(
+            "loft_room_left_seconds",
+            "While settlement waits, how long the disk has room for edits at their recent rate.",
+            server.room_left_us.map_or(f64::INFINITY, |time_us| time_us as f64 / 1e6),
+        ),
         gauge("loft_damaged", "Whether its live layout differs from its settled one.", server.is_damaged),
         gauge("loft_peers", "Servers that this one is in touch with.", server.reachable.len() as f64),
         gauge(

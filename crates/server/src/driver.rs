@@ -87,6 +87,8 @@ pub enum Notice {
     },
     /// A checkpoint of the live layout is on disk.
     Checkpointed,
+    /// A segment of the log that settlement holds up has been packed.
+    PackedLog,
     /// The last checkpoint or the log could not be read, for this reason, so the next is written without a scrub.
     Unscrubbed(String),
     /// The log was trimmed.
@@ -198,6 +200,7 @@ impl fmt::Display for Notice {
                 write!(f, "cannot check the layout against the data folder: {cause}")
             }
             Notice::Checkpointed => write!(f, "wrote a checkpoint"),
+            Notice::PackedLog => write!(f, "packed a segment of the log, which settlement holds up"),
             Notice::Trimmed { forced: false } => write!(f, "trimmed the log"),
             Notice::Trimmed { forced: true } => write!(f, "trimmed the log early, for the disk budget"),
             Notice::EditEarly(us) => {

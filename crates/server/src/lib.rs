@@ -50,6 +50,7 @@ mod line;
 mod members;
 mod message;
 mod pace;
+mod packing;
 mod peers;
 mod recent;
 mod recovery;

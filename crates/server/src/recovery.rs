@@ -205,7 +205,7 @@ impl Replay {
         folder: &Handle,
         shelf: &mut Shelf,
     ) -> Result<(), StartError> {
-        let mut finished_bytes = 0;
+        let (mut finished_bytes, packed) = (0, folder.packed_segments());
         for (segment, size_bytes) in folder.segments() {
             let step_bytes = config.index_step_bytes;
             let mut index = |logged: &Vector, at: Position| {
@@ -223,6 +223,9 @@ impl Replay {
             }
             index(&self.logged, Position { segment, offset: size_bytes });
             finished_bytes += size_bytes;
+            packed
+                .get(&segment)
+                .inspect(|&&stored_bytes| shelf.packing.packed(segment, size_bytes, stored_bytes));
         }
         let accepted = self.replica.accepted().clone();
         let trimmed = accepted.ahead_of(&self.logged).filter(|at| self.logged.get(at.stream) == 0).collect();

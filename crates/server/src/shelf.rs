@@ -17,6 +17,7 @@ use crate::Notice;
 use crate::config::planted;
 use crate::context::Context;
 use crate::item::{BySource, Item};
+use crate::packing::Packing;
 use crate::stored::Checkpoint;
 use crate::workers::{ArchiveTask, Blobs, Candidate, ScrubTask};
 
@@ -82,6 +83,7 @@ pub(crate) struct Shelf {
     boundaries: VecDeque<Mark>,
     written_bytes: u64,
     pub blobs: Blobs,
+    pub packing: Packing,
     saving: Saving,
     /// What the two checkpoints on disk cover.
     pub live: Vector,
@@ -110,6 +112,8 @@ pub(crate) struct Shelf {
     pub room: Room,
     /// How much had been written when the disk last ran short.
     short_at_bytes: u64,
+    /// What was free at the last measure, beyond the room to settle.
+    spare_bytes: u64,
 }
 
 impl Shelf {
@@ -145,7 +149,7 @@ impl Shelf {
     }
 
     pub fn disk_bytes(&self) -> u64 {
-        self.written_bytes - self.marks[0].written_bytes
+        self.written_bytes - self.marks[0].written_bytes - self.packing.spared_bytes(0)
             + self.blobs.checkpoint_bytes
             + self.blobs.volume_bytes
     }
@@ -307,15 +311,36 @@ impl Shelf {
         cx.replica.trim(first_kept, &start.before);
         self.boundaries.retain(|mark| mark.position.segment > first_kept);
         self.marks.retain(|mark| mark.position.segment >= first_kept);
+        self.packing.trim(first_kept);
         cx.notice(Notice::Trimmed { forced });
         Some(first_kept)
     }
 
-    /// Has the disk's free space measured now and then.
-    pub fn watch_room(&mut self, cx: &mut Context, settled: &Vector) {
+    /// Takes a segment's size as it was written, and now that it is packed.
+    pub fn packed(&mut self, cx: &mut Context, segment: u64, [written_bytes, stored_bytes]: [u64; 2]) {
+        self.packing.packed(segment, written_bytes, stored_bytes);
+        self.packing.trim(self.marks[0].position.segment);
+        if stored_bytes < written_bytes {
+            cx.notice(Notice::PackedLog);
+        }
+    }
+
+    /// While settlement waits, how long it will take edits if the log grows as it has of late.
+    pub fn room_left_us(&self, cx: &Context) -> Option<u64> {
+        let sites = cx.members.serving_sites.len() as u64;
+        self.packing.time_to_grow_us(cx, self.written_bytes, self.spare_bytes / (1 + sites))
+    }
+
+    /// Has the disk's free space measured now and then, and the log packed if settlement holds it up. `is_waiting` says that
+    /// cuts wait for a site.
+    pub fn watch_room(&mut self, cx: &mut Context, settled: &Vector, is_waiting: bool) {
         let is_held_up = self.is_held_up(cx, settled);
+        self.packing.watch(cx, (is_waiting || is_held_up).then_some(self.written_bytes));
         if !is_held_up {
             self.room = Room::Ample;
+        } else if let (Some(first), Some(last)) = (self.first_boundary_past(settled), self.boundaries.back())
+        {
+            self.packing.tick(cx, first.position.segment - 1..last.position.segment);
         }
         let is_due = self.capacity_bytes.is_none()
             || cx.since(self.measured_us) >= cx.config.silence_us
@@ -326,7 +351,6 @@ impl Shelf {
         }
     }
 
-    /// The cut that ends the wait may have to keep volumes of all that it settles, and every site may have saved as much.
     pub fn measured(&mut self, cx: &Context, settled: &Vector, past_bytes: Option<u64>, space: Space) {
         let Space { total_bytes, free_bytes, used_bytes } = space;
         // With room for one more volume, each new one takes only the place of the oldest.
@@ -334,13 +358,13 @@ impl Shelf {
         self.granted_bytes = kept_bytes.into_iter().chain(self.volume_room_bytes(cx)).min();
         self.total_bytes = total_bytes;
         (self.is_measuring, self.capacity_bytes) = (false, Some(free_bytes.saturating_add(used_bytes)));
+        let needed_bytes = self.reserve_bytes(cx) + self.settling_bytes(cx, settled);
+        let room_bytes = free_bytes.saturating_sub(cx.config.disk_margin_bytes);
+        self.spare_bytes = room_bytes.saturating_sub(needed_bytes);
         if !self.is_held_up(cx, settled) {
             self.unmeasured_until_bytes = self.written_bytes;
             return;
         }
-        let sites = cx.members.serving_sites.len() as u64;
-        let needed_bytes = self.reserve_bytes(cx) + sites * self.unsettled_bytes(settled);
-        let room_bytes = free_bytes.saturating_sub(cx.config.disk_margin_bytes);
         self.unmeasured_until_bytes = self.written_bytes + room_bytes / UNMEASURED_SHARE;
         if self.room == Room::Ample {
             self.short_at_bytes = self.written_bytes;
@@ -357,6 +381,16 @@ impl Shelf {
         } else {
             Room::Full
         };
+    }
+
+    /// The cut that ends the wait may have to keep volumes of all that it settles, and every site may have saved as much.
+    /// Those beyond their share are packed, as the log is.
+    fn settling_bytes(&self, cx: &Context, settled: &Vector) -> u64 {
+        let (sites, written_bytes) = (cx.members.serving_sites.len() as u64, self.unsettled_bytes(settled));
+        let spared_bytes =
+            self.first_boundary_past(settled).map_or(0, |it| self.packing.spared_bytes(it.position.segment));
+        let share_bytes = self.share_of(cx, self.budget_bytes(cx));
+        (sites * written_bytes).min(share_bytes + sites * (written_bytes - spared_bytes))
     }
 
     /// Whether the log is held up by what `settled` lacks.

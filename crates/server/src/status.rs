@@ -111,6 +111,9 @@ pub struct Status {
     /// Whether that is more than its disk budget, as when settlement waits.
     #[serde(default)]
     pub over_budget: bool,
+    /// While settlement waits, how long its disk has room for edits at their recent rate.
+    #[serde(default)]
+    pub room_left_us: Option<u64>,
 }
 
 impl Status {

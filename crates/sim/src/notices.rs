@@ -180,6 +180,7 @@ fn path(notice: &Notice) -> Option<&'static str> {
         Notice::CopiedFile(FileKind::History, _) => "copied history from a peer",
         Notice::Unscrubbed(_) => "could not read its disk for a scrub",
         Notice::Checkpointed => "wrote a checkpoint",
+        Notice::PackedLog => "packed the log",
         Notice::Trimmed { forced: false } => "trimmed the log",
         Notice::Trimmed { forced: true } => "trimmed the log early for the disk budget",
         Notice::EditEarly(_) => "held an edit from the future",

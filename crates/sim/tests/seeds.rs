@@ -42,6 +42,7 @@ const PATHS: &[&str] = &[
     "filled a gap",
     "listed a sealed stream again",
     "merged a peer's patch",
+    "packed the log",
     "passed an audit",
     "read a peer's log for settlement",
     "refused a definition while cut off",

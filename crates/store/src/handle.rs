@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use crate::error::During;
 use crate::manifest::{MANIFEST, Manifest, blob_file};
 use crate::segment::{Reader, segment_file};
-use crate::{Disk, Error, Position, sealed};
+use crate::{Disk, Error, Position, packed, sealed};
 
 /// A cheap, shareable handle on an open store.
 #[derive(Clone)]
@@ -20,6 +20,8 @@ pub(crate) struct Shared {
     pub state: Mutex<Sizes>,
     /// Held while a blob is written or removed.
     pub blob_turn: Mutex<()>,
+    /// Held while finished segments are replaced or removed.
+    pub segment_turn: Mutex<()>,
     pub poison: OnceLock<String>,
 }
 
@@ -27,13 +29,15 @@ pub(crate) struct Shared {
 #[derive(Default)]
 pub(crate) struct Sizes {
     pub segments: BTreeMap<u64, u64>,
+    /// What those of the segments take that are packed.
+    pub packed: BTreeMap<u64, u64>,
     pub blobs: BTreeMap<String, u64>,
 }
 
 /// The disk space that a store takes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Usage {
-    /// All segments.
+    /// All segments, as they are stored.
     pub log_bytes: u64,
     /// All blobs.
     pub blob_bytes: u64,
@@ -70,6 +74,7 @@ impl Handle {
 
     /// Removes every segment before `first_kept`, but never the one that takes appends.
     pub fn trim(&self, first_kept: u64) -> Result<(), Error> {
+        let _turn = lock(&self.0.segment_turn);
         self.writing(|disk| {
             let mut trimmed = 0..0;
             self.update_manifest(|manifest| {
@@ -79,8 +84,39 @@ impl Handle {
                 manifest.first_segment = trimmed.end;
             })?;
             self.sizes().segments.retain(|&segment, _| segment >= trimmed.end);
+            self.sizes().packed.retain(|&segment, _| segment >= trimmed.end);
             trimmed.map(segment_file).try_for_each(|name| disk.remove(&name).during("remove", &name))
         })
+    }
+
+    /// Packs a finished segment, unless it is gone, or that gains nothing. Returns its size as written, and as it is stored.
+    /// That takes about a second for 16 MiB.
+    pub fn pack(&self, segment: u64) -> Result<[u64; 2], Error> {
+        let size_if_finished = |sizes: &Sizes| {
+            sizes.segments.get(&segment).copied().filter(|_| sizes.segments.contains_key(&(segment + 1)))
+        };
+        let Some(size_bytes) = size_if_finished(&self.sizes()) else { return Ok([0; 2]) };
+        let mut packed = packed::Segment::default();
+        let mut records = self.records_from(Position::start_of(segment));
+        while packed.size_bytes < size_bytes {
+            match records.next() {
+                Some(Err(Error::NotInLog(_))) | None => return Ok([0; 2]),
+                Some(entry) => packed.push(&entry?.1),
+            }
+        }
+        let (body, _turn) = (packed.encode(), lock(&self.0.segment_turn));
+        let packed_bytes = sealed::file_bytes(&body);
+        if packed_bytes >= size_bytes || size_if_finished(&self.sizes()).is_none() {
+            return Ok([size_bytes; 2]);
+        }
+        self.writing(|disk| sealed::write(disk, &segment_file(segment), &body))?;
+        self.sizes().packed.insert(segment, packed_bytes);
+        Ok([size_bytes, packed_bytes])
+    }
+
+    /// Each packed segment's number, and the size of its file.
+    pub fn packed_segments(&self) -> BTreeMap<u64, u64> {
+        self.sizes().packed.clone()
     }
 
     /// The blob's contents, if there is one of that name.
@@ -91,7 +127,7 @@ impl Handle {
         }
         match sealed::read(&*self.0.disk, &blob_file(name)) {
             Err(_) if !exists() => Ok(None),
-            read => read.map(Some),
+            read => packed::unpack_blob(name, read?).map(Some),
         }
     }
 
@@ -107,6 +143,11 @@ impl Handle {
             self.sizes().blobs.insert(name.into(), contents.len() as u64);
             Ok(())
         })
+    }
+
+    /// The same in less room, and at the speed of [`pack`](Self::pack).
+    pub fn write_packed_blob(&self, name: &str, contents: &[u8]) -> Result<(), Error> {
+        self.write_blob(name, &packed::pack_blob(contents))
     }
 
     /// Durably removes a blob, if there is one of that name.
@@ -137,7 +178,9 @@ impl Handle {
     /// The space taken, for the disk budget.
     pub fn usage(&self) -> Usage {
         let sizes = self.sizes();
-        Usage { log_bytes: sizes.segments.values().sum(), blob_bytes: sizes.blobs.values().sum() }
+        let stored =
+            sizes.segments.iter().map(|(segment, written)| sizes.packed.get(segment).unwrap_or(written));
+        Usage { log_bytes: stored.sum(), blob_bytes: sizes.blobs.values().sum() }
     }
 
     /// How much more the file system would take.

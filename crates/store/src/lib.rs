@@ -26,6 +26,7 @@ mod error;
 mod folder;
 mod handle;
 mod manifest;
+mod packed;
 mod recovery;
 mod sealed;
 mod segment;

@@ -132,6 +132,7 @@ fn check(disk: &dyn Disk, identity: &Identity, is_spared: &dyn Fn(&str) -> bool)
             return Err(reader.damaged_at(end.offset));
         }
         sizes.segments.insert(segment, size_bytes);
+        sizes.packed.extend(reader.packed_bytes().map(|packed_bytes| (segment, packed_bytes)));
     }
     let mut reader = Reader::open(disk, manifest.last_segment(), u64::MAX)?;
     let end = reader.good_end()?;

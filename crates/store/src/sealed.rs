@@ -42,6 +42,10 @@ pub(crate) fn replace(disk: &dyn Disk, name: &str, body: &[u8], trailer: &[u8]) 
     disk.sync_names().during("fsync", "the folder")
 }
 
+pub(crate) fn file_bytes(body: &[u8]) -> u64 {
+    (body.len() + TRAILER_BYTES) as u64
+}
+
 /// That of the body, which is not checked.
 pub(crate) fn size_bytes(disk: &dyn Disk, name: &str) -> Result<u64, Error> {
     let size_bytes = disk.open(name).during("open", name)?.size_bytes().during("read", name)?;

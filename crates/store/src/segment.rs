@@ -7,7 +7,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::error::During;
-use crate::{Disk, DiskFile, Error};
+use crate::packed::{self, MAGIC};
+use crate::{Disk, DiskFile, Error, sealed};
 
 /// The longest record.
 pub const MAX_RECORD_BYTES: usize = 1 << 30;
@@ -92,6 +93,8 @@ pub(crate) struct Reader {
     file: Box<dyn DiskFile>,
     buffer: Vec<u8>,
     buffer_offset: u64,
+    /// With the size of its file.
+    packed: Option<(packed::Segment, u64)>,
 }
 
 impl Reader {
@@ -99,12 +102,26 @@ impl Reader {
     pub fn open(disk: &dyn Disk, segment: u64, limit_bytes: u64) -> Result<Self, Error> {
         let name = segment_file(segment);
         let file = disk.open(&name).during("open", &name)?;
-        let size_bytes = file.size_bytes().during("read", &name)?.min(limit_bytes);
-        Ok(Self { segment, size_bytes, file, buffer: Vec::new(), buffer_offset: 0 })
+        let (file_bytes, mut start) = (file.size_bytes().during("read", &name)?, [0; MAGIC.len()]);
+        if file_bytes >= start.len() as u64 {
+            file.read_at(0, &mut start).during("read", &name)?;
+        }
+        let packed = (start == *MAGIC).then(|| packed::Segment::decode(&name, &sealed::read(disk, &name)?));
+        let packed = packed.transpose()?.map(|it| (it, file_bytes));
+        let size_bytes = packed.as_ref().map_or(file_bytes, |it| it.0.size_bytes).min(limit_bytes);
+        Ok(Self { segment, size_bytes, file, buffer: Vec::new(), buffer_offset: 0, packed })
+    }
+
+    /// The size of its file, if that is packed.
+    pub fn packed_bytes(&self) -> Option<u64> {
+        self.packed.as_ref().map(|it| it.1)
     }
 
     /// The record at `offset`, if a whole and correct one is there.
     pub fn record(&mut self, offset: u64) -> Result<Option<&[u8]>, Error> {
+        if self.packed.is_some() {
+            return Ok(self.packed.as_mut().and_then(|it| it.0.record(offset)));
+        }
         let Some(header) = self.header(offset)? else { return Ok(None) };
         let record = self.bytes(offset + HEADER_BYTES, header.length.into())?;
         Ok(record.filter(|record| crc32fast::hash(record) == header.checksum))
@@ -112,7 +129,9 @@ impl Reader {
 
     /// Where the run of good records that starts the file ends.
     pub fn good_end(&mut self) -> Result<Position, Error> {
-        let mut end = Position::start_of(self.segment);
+        // A packed one has been checked as a whole.
+        let mut end =
+            Position { segment: self.segment, offset: self.packed_bytes().map_or(0, |_| self.size_bytes) };
         while let Some(record) = self.record(end.offset)? {
             end = end.after(record.len());
         }

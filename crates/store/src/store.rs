@@ -88,6 +88,7 @@ impl Store {
             manifest: Mutex::new(manifest),
             state: Mutex::new(sizes),
             blob_turn: Mutex::new(()),
+            segment_turn: Mutex::new(()),
             poison: OnceLock::new(),
         }));
         Ok(Self { handle, damage, file, mark, synced, file_bytes: synced.offset, commit: Vec::new() })

@@ -288,3 +288,33 @@ fn the_zeros_after_a_long_log_are_neither_records_nor_a_cover_for_damage() {
         assert_eq!(opened(if has_mark { dir.path() } else { lose_power(dir.path()) }), expected);
     }
 }
+
+#[test]
+fn a_packed_segment_takes_less_room_keeps_its_positions_and_shows_any_damage() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut store = Store::create(Folder::lock(dir.path()).unwrap(), &identity("north-1")).unwrap();
+    let written = Vec::from_iter((0..3_000).map(|number| format!("{number:>400}").into_bytes()));
+    let positions = Vec::from_iter(written.iter().map(|record| store.append(record).unwrap()));
+    store.roll().unwrap();
+    store.caught_up().unwrap();
+    let [written_bytes, stored_bytes] = store.handle().pack(0).unwrap();
+    assert!(stored_bytes < written_bytes / 10 && store.handle().usage().log_bytes == stored_bytes);
+    assert_eq!(store.handle().pack(1).unwrap(), [0; 2], "the last is not finished");
+    store.handle().write_packed_blob("past", &written.concat()).unwrap();
+    drop(store);
+
+    let store = open(dir.path());
+    assert_eq!((store.condition(), store.handle().usage().log_bytes), (Condition::Intact, stored_bytes));
+    assert_eq!(
+        (records(&store), store.handle().read(positions[2_345]).unwrap()),
+        (written.clone(), written[2_345].clone())
+    );
+    assert_eq!(store.handle().read_blob("past").unwrap(), Some(written.concat()));
+    drop(store);
+    for at in [0, stored_bytes as usize / 2, stored_bytes as usize - 1] {
+        let copy = tempfile::tempdir().unwrap();
+        copy_files(dir.path(), copy.path());
+        flip(copy.path(), "log.0000000000", at);
+        assert_eq!(open(copy.path()).condition(), Condition::Damaged, "at {at}");
+    }
+}

@@ -46,6 +46,8 @@ impl Level {
     pub const BROWSER_TOKENS: Self = Self(8);
     /// The first at which an edit may say that its writer's journal ends with the one before.
     pub const JOURNAL_ENDS: Self = Self(8);
+    /// The first at which a server packs the log and the volumes that settlement holds up.
+    pub const PACKED_FILES: Self = Self(8);
     /// The first at which servers work out, and agree on, the layout without an absent site.
     pub const INTERIMS: Self = Self(8);
     /// The first at which a cut keeps what its edits replaced, however many they are. Stored cuts can be older.

@@ -49,6 +49,16 @@ fn joined(problems: impl IntoIterator<Item = Option<String>>) -> Option<String> 
     problems.into_iter().flatten().reduce(|all, next| format!("{all}; {next}"))
 }
 
+fn room_left(time_us: u64) -> String {
+    let time = match time_us / 60_000_000 {
+        minutes @ ..120 => format!("about {minutes} minutes"),
+        minutes @ ..2_880 => format!("about {} hours", minutes / 60),
+        minutes @ ..525_600 => format!("about {} days", minutes / 1_440),
+        _ => "over a year".into(),
+    };
+    format!("at the present rate of edits, its disk's room will last {time}")
+}
+
 /// What a node that has been started has yet to do, if anything, and what it waits for.
 pub fn unready(answer: &Result<NodeStatus>) -> Option<String> {
     let awaited = answer.as_ref().ok().and_then(|status| status.server.as_ref()?.awaits.clone());
@@ -119,6 +129,7 @@ impl Survey<'_> {
             (!unreached.is_empty()).then(|| format!("cut off from {}", unreached.join(", "))),
             server.awaits.clone(),
             server.over_budget.then(|| "its data folder is past its disk budget".into()),
+            server.room_left_us.map(room_left),
             status.fullness.as_ref().map(fullness),
         ])
     }

@@ -152,6 +152,7 @@ impl Server {
             in_doubt: ledger.doubts.is_open,
             forks: Forks::of(&ledger.rulings.register),
             disk_bytes: self.shelf.disk_bytes(),
+            room_left_us: self.shelf.room_left_us(cx),
             over_budget: self.shelf.disk_bytes() > cx.config.disk_budget_bytes,
         }
     }

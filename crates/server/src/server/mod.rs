@@ -350,6 +350,7 @@ impl Server {
             Finished::Room(space) => {
                 self.shelf.measured(cx, &self.settlement.place().done, self.settlement.past_bytes(cx), space)
             }
+            Finished::PackedSegment { segment, sizes } => self.shelf.packed(cx, segment, sizes),
             Finished::Recorded => self.settlement.recording -= 1,
             Finished::VolumeCopied => cx.notice(Notice::CopiedVolume),
             Finished::Snapshot { vector, mended_upto, frames } => {

@@ -94,6 +94,8 @@ pub(super) struct Shelved {
     saved_record: Vec<String>,
     /// Those of the record that the cut in hand is making.
     pub drafted: Vec<String>,
+    /// The cut in hand packs the volumes that it writes while the folder has more than this of them.
+    pub unpacked_bytes: u64,
     /// Whether it may have volumes that nothing needs.
     is_untidy: bool,
     /// The trailing copy's oldest volume when it was last weeded.
@@ -131,6 +133,7 @@ impl Shelved {
             saved_record: recorded.clone(),
             recorded,
             drafted: Vec::new(),
+            unpacked_bytes: u64::MAX,
             is_untidy: true,
             oldest: None,
         }
@@ -264,10 +267,15 @@ impl Library for Shelved {
 
     fn write(&mut self, name: &str, contents: Vec<u8>) -> io::Result<()> {
         self.is_untidy = true;
-        if self.names.insert(name.into()) {
-            Stacks(self.folder.clone()).write(name, contents)?;
+        match self.names.insert(name.into()) {
+            false => Ok(()),
+            true if Blobs::of(&self.folder).volume_bytes <= self.unpacked_bytes => {
+                Stacks(self.folder.clone()).write(name, contents)
+            }
+            true => {
+                self.folder.write_packed_blob(&format!("{PREFIX}{name}"), &contents).map_err(io::Error::other)
+            }
         }
-        Ok(())
     }
 }
 

@@ -98,7 +98,8 @@ pub(crate) struct Log {
 
 impl Log {
     pub fn new(store: Store, segment_bytes: u64) -> Self {
-        let finished_bytes = store.handle().usage().log_bytes - store.end().offset;
+        let finished_bytes =
+            store.handle().segments().iter().map(|it| it.1).sum::<u64>() - store.end().offset;
         Self { store, segment_bytes, finished_bytes, unsynced: None, refills: Vec::new() }
     }
 

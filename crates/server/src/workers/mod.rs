@@ -64,6 +64,7 @@ pub enum Lane {
     /// Reads inboxes from the record.
     Inbox,
     /// Works the live layout out again from the disk, before each checkpoint. Nothing but that checkpoint waits for it.
+    /// It also packs the log that settlement holds up.
     Scrub,
     /// Packs and unpacks large messages between servers. It never waits for the disk.
     Pack,
@@ -203,6 +204,11 @@ pub(crate) enum Finished {
     },
     Blobs(Blobs),
     Room(crate::shelf::Space),
+    /// With its size as written, and as it is stored.
+    PackedSegment {
+        segment: u64,
+        sizes: [u64; 2],
+    },
     VolumeCopied,
     Recorded,
     Snapshot {

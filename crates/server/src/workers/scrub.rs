@@ -24,6 +24,8 @@ pub(crate) enum ScrubTask {
     Compare { candidate: Candidate, from: Position, config: Box<Config> },
     /// Copies have reloaded.
     ForgetDamage,
+    /// Packs a finished segment of the log.
+    Pack(u64),
 }
 
 /// A checkpoint that has yet to be scrubbed, and the digest of the live layout that it was made from.
@@ -57,9 +59,12 @@ pub(crate) struct Scrubber {
 
 impl Scrubber {
     pub fn run(&self, task: ScrubTask) -> Result<Option<Finished>, Failure> {
-        let ScrubTask::Compare { candidate, from, config } = task else {
-            self.folder.remove_blob(DAMAGE_BLOB)?;
-            return Ok(None);
+        let (candidate, from, config) = match task {
+            ScrubTask::Compare { candidate, from, config } => (candidate, from, config),
+            ScrubTask::ForgetDamage => return Ok(self.folder.remove_blob(DAMAGE_BLOB).map(|()| None)?),
+            ScrubTask::Pack(segment) => {
+                return Ok(Some(Finished::PackedSegment { segment, sizes: self.folder.pack(segment)? }));
+            }
         };
         let finding = self.compare(&candidate, from, &config);
         let finding = finding.unwrap_or_else(|cause| Finding::Unreadable(cause.to_string()));

@@ -440,6 +440,12 @@ impl Settler {
             None => self.place.done.rulings = decision.number,
             Some(cut) => {
                 self.interim.outdate();
+                // Only an overdue edit makes it keep much more than the retention.
+                let usual = cut.retention.filter(|_| cut.level >= loft_wire::Level::PACKED_FILES);
+                let record_bytes: u64 = self.record.volume_sizes().sum();
+                self.library.unpacked_bytes = usual.map_or(u64::MAX, |it| {
+                    it.total_bytes.saturating_add(it.total_bytes / 4 + 2 * it.volume_bytes + record_bytes)
+                });
                 self.trailing.set_removal_order(cut.order);
                 self.trailing.set_printing(if cut.is_whole() { Printing::Whole } else { Printing::Short });
                 if !cut.is_whole() {

@@ -270,3 +270,27 @@ fn a_disk_that_something_else_fills_for_a_while_drops_nobodys_past() {
         assert_eq!((cluster.copies[west].get("B.x"), cluster.status(0).reach_us), (Some(7), None));
     }
 }
+
+/// The flood is larger than the small disks, and so are the volumes that the overdue edit makes the heal's cut keep.
+#[test]
+fn a_log_that_is_packed_outlasts_a_cut_and_a_restart_and_its_heal_fills_no_disk() {
+    let (mut cluster, west, east) = unequal(in_short_steps);
+    cluster.raise();
+    cluster.copies[east].connection = None;
+    cluster.edit(east, set("A.x", 7));
+    cluster.run(SECOND);
+    cluster.save(west, remove("ab"));
+    cluster.until("that is settled", |it| it.servers().all(|at| it.status(at).settled));
+    assert_eq!(cluster.status(3).room_left_us, None);
+    cluster.isolate(&[6, 7, 8]);
+    cluster.connect(east, 6);
+    flood(&mut cluster, west);
+    let status = cluster.status(3);
+    assert!(status.serving && status.disk_bytes < DISK_BYTES / 8, "{status:?}");
+    assert!(status.room_left_us.is_some_and(|it| it > 320 * SECOND), "{status:?}");
+    cluster.crash(3);
+    cluster.start(3);
+    cluster.until("it is a witness", |it| it.status(3).witness);
+    assert!(cluster.status(3).disk_bytes < DISK_BYTES / 8);
+    heal((cluster, west));
+}
