@@ -878,6 +878,7 @@ paths:
                 properties:
                   complete: { type: boolean, description: "If false, the server is cut off and may lack newer ones." }
                   releases: { type: array, items: { $ref: "#/components/schemas/Release" } }
+                  returns: { type: array, items: { type: object }, description: "For each that was made without a site, its `release`, `user`, `without`, and once that is back an `outcome`, with the fields of an inbox entry." }
         default: { $ref: "#/components/responses/Refused" }
     post:
       operationId: createRelease
