@@ -148,8 +148,13 @@ impl Shelf {
         self.marks.len()
     }
 
+    /// As it was written.
+    pub fn log_bytes(&self) -> u64 {
+        self.written_bytes - self.marks[0].written_bytes
+    }
+
     pub fn disk_bytes(&self) -> u64 {
-        self.written_bytes - self.marks[0].written_bytes - self.packing.spared_bytes(0)
+        self.log_bytes() - self.packing.spared_bytes(0)
             + self.blobs.checkpoint_bytes
             + self.blobs.volume_bytes
     }
@@ -332,13 +337,14 @@ impl Shelf {
     }
 
     /// Has the disk's free space measured now and then, and the log packed if settlement holds it up. `is_waiting` says that
-    /// cuts wait for a site.
+    /// no cut can be made.
     pub fn watch_room(&mut self, cx: &mut Context, settled: &Vector, is_waiting: bool) {
         let is_held_up = self.is_held_up(cx, settled);
         self.packing.watch(cx, (is_waiting || is_held_up).then_some(self.written_bytes));
         if !is_held_up {
             self.room = Room::Ample;
-        } else if let (Some(first), Some(last)) = (self.first_boundary_past(settled), self.boundaries.back())
+        } else if is_waiting
+            && let (Some(first), Some(last)) = (self.first_boundary_past(settled), self.boundaries.back())
         {
             self.packing.tick(cx, first.position.segment - 1..last.position.segment);
         }

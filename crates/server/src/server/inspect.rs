@@ -168,6 +168,7 @@ impl Server {
         };
         sizes.extend([
             ("bytes of log that settlement needs", self.shelf.pinned_bytes(settled) as usize),
+            ("bytes of log as written", self.shelf.log_bytes() as usize),
             ("feed bytes", self.copies.feed_bytes()),
             ("deposited bytes", self.cx.replica.ledger().deposits.size_bytes()),
             ("copies", self.copies.len()),

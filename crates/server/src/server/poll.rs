@@ -284,7 +284,7 @@ impl Server {
         } else {
             cx.kept.clone_from(cx.replica.held());
         }
-        self.shelf.watch_room(cx, settled, self.marks.behind().next().is_some());
+        self.shelf.watch_room(cx, settled, cx.is_member() && self.marks.bound_us().is_none());
         if !self.audit.is_comparing()
             && !self.settlement.lacks_seed(cx)
             && self.shelf.wants_checkpoint(cx, settled)

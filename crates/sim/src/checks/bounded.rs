@@ -16,9 +16,13 @@ pub fn excess(
     copies: usize,
     writers: usize,
 ) -> Option<String> {
-    let log_bytes = disk.size_bytes("log.");
+    // Some of it may be packed.
+    let written = server.footprint().into_iter().find(|(name, _)| *name == "bytes of log as written");
+    let log_bytes = disk.size_bytes("log.").max(written.map_or(0, |it| it.1 as u64));
     let limit = |name| match name {
-        "bytes of log" => (config.checkpoint_bytes + slack_bytes(config, disk)) as usize,
+        "bytes of log" | "bytes of log as written" => {
+            (config.checkpoint_bytes + slack_bytes(config, disk)) as usize
+        }
         "index marks" => {
             (log_bytes / config.index_step_bytes + log_bytes / config.segment_bytes + 2) as usize
         }
