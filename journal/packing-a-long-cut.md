@@ -17,6 +17,8 @@ The figures are for one server's log after 150,000 generated edits at 3,000 a se
 | The same in blocks of 2 MiB | 5.0 | Each read would unpack more |
 | Preset 6 | 5.3 | Six times the work |
 
+In a real cut, on the full ship with three servers and six clients, segments of 16.8 MB took 3.8 and 3.7, which is 4.5 times less.
+
 **Costs.** A start, and the heal's cut, unpack what they read. Volumes are not packed as a rule, since that would be on the path of every `sync`. Edits of random text pack far less, and the room is reckoned from what they really take.
 
 **How long the room lasts** is the free space beyond what the heal needs, over the log's growth on disk in the last ten to twenty minutes, once for the log and once for each site. Until the first segment is packed it errs on the short side.

@@ -1,4 +1,4 @@
-//! Files that are kept long and seldom read, in a fifth of the room.
+//! Files that are kept long and seldom read, in under a quarter of the room.
 //!
 //! A packed segment takes the place of a finished one, under its name, and every record keeps its position. It is a
 //! [sealed](crate::sealed) file, whose blocks can each be unpacked alone.

@@ -35,7 +35,7 @@ pub fn set(layout: &mut Layout, values: serde_json::Value) -> Edit {
 
 pub fn paper(layout: &Layout, listing: Listing, columns: &[&str]) -> Vec<String> {
     let mut file = Vec::new();
-    let stock = Stock { layout, release: None, part: None };
+    let stock = Stock { layout, release: None, absence: None, part: None };
     Bill::new(None, "", listing, true).unwrap().write(&stock, None, &mut file).unwrap();
     let answer: serde_json::Value = serde_json::from_slice(&file).unwrap();
     let row = |row: &serde_json::Value| {
@@ -289,7 +289,7 @@ fn the_file_of_a_part_has_its_rows_and_no_cut_that_depends_on_what_it_lacks() {
     let (part, report) = open("part.jsonl", &file);
     let (mut bill, mut list) = (Bill::new(None, "", Listing::Cuts, false).unwrap(), Vec::new());
     bill.lacks = report.lacks;
-    bill.write(&Stock { layout: &part, release: None, part: None }, None, &mut list).unwrap();
+    bill.write(&Stock { layout: &part, release: None, absence: None, part: None }, None, &mut list).unwrap();
     let list = String::from_utf8(list).unwrap();
     assert!(list.contains("P4,,#error") && list.contains("P5,1,1367.714"), "{list}");
 

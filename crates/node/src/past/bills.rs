@@ -78,7 +78,7 @@ async fn bom(mut call: Call, State(node): State<Arc<Node>>) -> Result<Response, 
     let written = aside::light(move || {
         let _turn = turn;
         let (now, since) = (source.load()?, since.map(Source::load).transpose()?);
-        let is_old = |it: &(Layout, Option<Release>)| it.1.as_ref().is_some_and(|it| !it.states_allowances);
+        let is_old = |it: &Loaded| it.2.as_ref().is_some_and(|it| !it.states_allowances);
         bill.is_of_old_releases = is_old(&now) && since.as_ref().is_none_or(is_old);
         Download::of_bill(&bill, &stock(&now), since.as_ref().map(stock).as_ref())
     });
