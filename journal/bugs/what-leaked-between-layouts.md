@@ -16,11 +16,11 @@ All founders must come to one state, so the directory's record says which rule t
 
 **Cost.** One copy of a release's snapshot for each download. Loading it to drop the posts was the first version, and would have made each opening wait for a turn and a solve.
 
-**Left.** A sister that was made before level 7 keeps what it got. An administrator's backup has releases as they are stored.
+**Left.** An administrator's backup has releases as they are stored.
 
 ## Sisters that 0.4.0 made
 
-They still have those values. One edit that rewrites them looked simple, but a write has a rank as well as a value. All of this is from reading the code.
+They kept those values. One edit that rewrites them looked simple, but a write has a rank as well as a value. The table is from reading the code.
 
 | option | why not |
 |---|---|
@@ -29,15 +29,19 @@ They still have those values. One edit that rewrites them looked simple, but a w
 | An edit beside each inherited one | The same, among the writes of one import, which have one time |
 | Only what a formula computes, whose write has no say in the plan | It would pass the test, and leave every follower of a two-way tie |
 | Clear them when a backup is restored | It would pass the test too. A restore must keep the digest, and an upgrade in place would keep the values |
-| An op that changes a write's value and not its priority | Sound, for some sisters. See below |
+| An op that changes a write's value and not its priority | Chosen. See below |
 
-That op needs two things.
+An ordinary edit that writes whole groups, sources first, would keep the plan. But it beats offline work, and no write replaces a stale keep.
 
-**Which writes, and what values.** A follower's write is not dead: it shows again if an offline edit turns out to have removed its tie before the write that displaced it. So a write that showed in the release, and that the sister's own work has displaced, must stay.
-The sister's state cannot tell that from one that the release hid, and 0.4.0 did not note where the inheritance ends. Only the release can say. So for a sister whose release is gone, or that was restored into another cluster, as the test's is, no exact fix exists.
+**The erratum** is a post that lists writes and keeps by priority, each with a new value. The first guess was that patches, joins and snapshots would each need state of their own for it. A post travels in all three already,
+so it took two calls: when the post arrives, and after a merge. Nothing may end one, or a copy that came by patch would never hear of it. Two can list one write, so each applies the later ones again. Only a node may make one, since it changes values with no history.
+Settlement needed nothing: its replay runs on a clone, and any keep that differs goes out as a correction.
 
-**A way to travel.** A patch carries the writes whose priorities are news, and a merge keeps its own at equal priority. So a patched copy would differ for good. Patches, joins, snapshots, the past and the history's base would each need the rewriting as state of its own.
+**Which writes.** The second wrong guess was that 0.4.0 did not note where the inheritance ends. A sister's history begins there, and backups carry that. Once the history has forgotten more, the time is later, and some of the sister's own hidden writes go too.
+The state cannot tell a write that the release hid from one that the sister's own work has displaced, so both are rewritten. The cost: an offline removal of a tie, from before the write that displaced it, leaves the shape where everybody has seen it, and not where the release had it.
+While a definition awaits its verdict nothing is listed, since a rejection must show the old write again.
 
-For a sister whose release remains, that is a fix, and a large one. It was not built. It would not reach the sister's releases and backups, which never change, or anybody who has had a copy.
+**Which layouts.** The directory drops a layout's source once it is placed. But a sister's seed stands for one batch, and its register has neither a later sister's time nor a restore's mark.
+A layout that 0.4.0 restored beside others, from a backup with at most one part of history, looks the same. If its history has forgotten anything it gets an erratum too, which changes only its digest. A restored sister cannot be told, and has a command.
 
-**The way out** keeps the shapes' identities, which an import does not: release the sister, and make a layout from that. By hand, the test's sample then showed the same values, and its backup no longer had the hidden text.
+**Tests.** `layout/tests/unshown.rs` merges two sites' errata and a third's edits in any order, by edit, patch and snapshot, and edits a rewritten layout beside its original. `yard/secrets.rs` and the stored sample run real servers.

@@ -2,14 +2,16 @@
 
 use std::time::Duration;
 
+use axum::http::StatusCode;
 use loft_authoring::{
     Authored, Authoring, Delivery, LOAD_WEIGHT, Next, Share, Sweeper, has_unrecorded_order,
 };
-use loft_layout::{Edit, Hanging, ImportStep, Layout, Load, Request, Writer};
+use loft_layout::{Edit, Erratum, Hanging, ImportStep, Layout, Load, Request, Writer};
 use loft_wire::Author;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::writers::new_writer;
 use crate::{Draft, Live, Moment, Problem};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -123,6 +125,38 @@ impl Live {
             self.save(&self.draft(Author::SECRET, Request::RecordOrder { pipes }).await?).await?;
         }
         Ok(Some(next))
+    }
+
+    /// Gives the hidden writes and keeps from up to a time the values that show, by errata. Says for how many attributes.
+    pub async fn forget_hidden(&self, until_us: u64) -> Result<usize, Problem> {
+        if !self.read(|layout| layout.raw().may_record_ranks()).await? {
+            return Err(Problem::new(
+                StatusCode::CONFLICT,
+                "level",
+                "this needs level 8: upgrade the cluster first",
+            ));
+        }
+        let mut total = 0;
+        loop {
+            self.sync().await?;
+            let drafting = self.visit_clone(move |layout, Moment { visible, time_us }| {
+                if layout.unjudged_count() > 0 {
+                    return Err(Problem::unavailable("a definition awaits its verdict"));
+                }
+                layout.solve();
+                Ok(layout.erratum(until_us).map(|Erratum { op, count, is_last }| {
+                    let (writer, time) =
+                        (new_writer(Author::SECRET, layout), time_us.max(layout.latest_time() + 1));
+                    (Draft::new(Edit { writer, seq: 1, time, ops: vec![op] }.into(), visible), count, is_last)
+                }))
+            });
+            let Some((draft, count, is_last)) = drafting.await?? else { return Ok(total) };
+            self.save(&draft).await?;
+            total += count;
+            if is_last {
+                return Ok(total);
+            }
+        }
     }
 }
 

@@ -90,6 +90,7 @@ pub async fn save(
     let permit = live.permit(&call.user);
     let check = |op: &Op| match op {
         Op::Thaw(thaw) => permit.check_thaw(&thaw.name, thaw.freeze().writer_number()),
+        _ if op.is_erratum() => Err("only a node may make an erratum".into()),
         Op::Post(_) => permit.check_post(op.commenter()),
         Op::Unpost { .. } => permit.check_unpost(op.commenter()),
         _ => Ok(()),

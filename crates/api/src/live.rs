@@ -538,7 +538,7 @@ impl Live {
         answer.await.map_err(|_| stopped())?
     }
 
-    async fn visit_clone<T: Send + 'static>(
+    pub(crate) async fn visit_clone<T: Send + 'static>(
         &self,
         work: impl FnOnce(&mut Layout, Moment) -> T + Send + 'static,
     ) -> Result<T, Problem> {

@@ -181,7 +181,13 @@ impl Layout {
                 }
             }
             Op::Uncheck { check } => self.remove_check(check.resolve(edit)),
-            Op::Post(post) => self.add_post(priority, post.clone()),
+            Op::Post(post) => {
+                self.add_post(priority, post.clone());
+                if op.is_erratum() {
+                    self.apply_errata(priority);
+                }
+            }
+            Op::Unpost { name, .. } if **name == *crate::ERRATUM => {}
             Op::Unpost { post, name } => self.remove_post(post.resolve(edit), name),
             Op::Freeze(freeze) => {
                 self.await_verdict(context, priority);

@@ -118,6 +118,7 @@ pub use slices::SLICES;
 pub use snapshot::{SNAPSHOT_VERSION, without_posts};
 pub use spelling::{name_key, stem_key, tidied};
 pub use twins::Trace;
+pub use unshown::{ERRATUM, Erratum};
 pub use value::{Value, parse_decimal, parse_held_mm, parse_mm};
 pub use verdict_states::VerdictStates;
 pub use view::{

@@ -71,7 +71,7 @@ pub use machine::{
     run_machine,
 };
 pub use members::{check_cluster, check_name, create_folder, editor_url, identity, port_of};
-pub use past::Restore;
+pub use past::{Restore, create_folder_from};
 pub use peers::peer_path;
 pub use process::{Ending, Options, REMOVED, max_connections, run};
 pub use register::RegisterHandle;

@@ -6,6 +6,8 @@ use std::io;
 use loft_authoring::Authoring;
 use loft_layout::{Edit, Layout, Request, Ruling, Value, Writer};
 use loft_settlement::{Library, Retention, Settlement, Trailing};
+use rand::prelude::*;
+use rand_chacha::ChaCha8Rng;
 
 fn create(shape: &str) -> Request {
     Request::Create { shape: shape.into(), kind: "box".into(), values: vec![] }
@@ -171,4 +173,62 @@ fn the_past_is_kept_up_to_its_budget_and_no_further() {
     (0..500).for_each(|mm| yard.in_office(set("A.x", mm)));
     let kept_bytes: u64 = yard.trailing.volumes().map(|volume| volume.size_bytes).sum();
     assert!((4_900..=5_000).contains(&kept_bytes), "{kept_bytes}");
+}
+
+impl Yard {
+    /// Whether anything up to that time was hidden. It is not yet cut.
+    fn make_erratum(&mut self, until_us: u64) -> bool {
+        let Some(erratum) = self.live.erratum(until_us) else { return false };
+        self.now_us += 100;
+        let writer = Writer::from_random(3);
+        let edit =
+            Edit { writer, seq: self.live.last_seq(writer) + 1, time: self.now_us, ops: vec![erratum.op] };
+        self.live.apply(&edit);
+        self.trailing.add(edit);
+        true
+    }
+}
+
+#[test]
+fn an_offline_write_does_not_lose_to_an_erratum() {
+    let mut yard = Yard::new(u64::MAX, "B.x = A.x + 50");
+    yard.on_laptop(set("B.x", 5_000));
+    assert!(yard.make_erratum(yard.now_us));
+    yard.cut();
+    assert_eq!(yard.shows(), [0, 50]);
+    yard.come_back();
+    assert_eq!(yard.shows(), [4_950, 5_000]);
+}
+
+/// Each cut compares the live layout with the trailing one.
+#[test]
+fn errata_settle_alike_among_overdue_and_belated_edits() {
+    let mut errata = 0;
+    for seed in 0..400 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let mut yard = Yard::new(if seed % 4 == 0 { 0 } else { u64::MAX }, "B.x = A.x + 50");
+        yard.in_office(define("d", "C.x = B.x + 50"));
+        yard.laptop = yard.live.clone();
+        for _ in 0..16 {
+            let is_laptops = random.random_bool(0.4);
+            let (layout, tie) =
+                (if is_laptops { &yard.laptop } else { &yard.live }, ["c", "d"][random.random_range(0..2)]);
+            let request = match random.random_ratio(1, 4) && layout.constraint(tie).is_some() {
+                true => remove(tie),
+                false => set(["A.x", "B.x", "C.x"][random.random_range(0..3)], random.random_range(0..1_000)),
+            };
+            if is_laptops {
+                yard.on_laptop(request)
+            } else {
+                yard.in_office(request)
+            }
+            if random.random_ratio(1, 4) {
+                errata += usize::from(yard.make_erratum(yard.now_us));
+                yard.send(random.random_range(0..=yard.unsent.len()));
+                yard.cut();
+            }
+        }
+        yard.come_back();
+    }
+    assert!(errata > 0);
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use loft_layout::{Op, Post, Ref, Refusal};
+use loft_layout::{ERRATUM, Op, Post, Ref, Refusal};
 
 use super::undo::Undo;
 use super::{Draft, check_name};
@@ -18,6 +18,9 @@ impl Draft<'_> {
 
     pub(super) fn unpost(&mut self, name: &str) -> Result<(), Refusal> {
         check_name("a post's name", name)?;
+        if name == ERRATUM {
+            return Err(Refusal::malformed(format!("a post's name is reserved: {name:?}")));
+        }
         for (id, body) in Vec::from_iter(self.layout.posts_named(name).map(|it| (it.id, it.body.into()))) {
             self.undo.push(Undo::RestorePost(id, Post { name: name.into(), body }.into()));
             self.push(Op::Unpost { post: Ref::new(id, self.context.edit), name: name.into() })?;

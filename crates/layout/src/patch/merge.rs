@@ -150,6 +150,7 @@ impl<'a> Merger<'_, 'a> {
         let (column, other) = (&mut self.columns[Col::Gaps as usize], &self.other);
         self.layout.merge_freezes(column, |id| other.has_seen(id), |layout, id| !layout.has_seen(id))?;
         self.layout.merge_posts(column, |id| other.has_seen(id), |layout, id| !layout.has_seen(id))?;
+        self.layout.apply_errata(Id::default());
         self.layout.update_pins();
         let reserve = self.layout.take_reserve(column)?;
         self.layout.take_one_value(column)?;

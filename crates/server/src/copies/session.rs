@@ -375,6 +375,7 @@ impl Session {
         let Some(permit) = &self.permit else { return Ok(()) };
         let outcome = match op {
             Op::Thaw(thaw) => permit.check_thaw(&thaw.name, thaw.freeze().writer_number()),
+            _ if op.is_erratum() => Err("only a node may make an erratum".into()),
             Op::Post(_) => permit.check_post(op.commenter()),
             Op::Unpost { .. } => permit.check_unpost(op.commenter()),
             Op::Freeze(it) if it.mends().is_none() && it.sign.owner != permit.name => {

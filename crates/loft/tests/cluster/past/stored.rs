@@ -426,11 +426,20 @@ fn the_export_of_a_part_that_0_4_0_released_keeps_its_bytes_and_names_the_fittin
 
 /// `A.part` follows `B.part`, and the first ship had given it another text.
 #[test]
-#[should_panic(expected = "it holds a hidden value")]
 fn a_sister_that_0_4_0_made_holds_nothing_that_its_release_did_not_show() {
     let cluster = TEAMWORK.new_cluster("--restore", "sister.loftbackup");
-    assert_eq!(cluster.copy("a").sync().get("A.part"), "KW-7");
-    run(&cluster, "backup create new.loftbackup");
-    let snapshot = Backup::open(&beside(&cluster, "new.loftbackup")).unwrap().layout().unwrap().snapshot();
-    assert!(!String::from_utf8_lossy(&snapshot).contains("Of the first ship"), "it holds a hidden value");
+    let holds_it = |file: &str| {
+        run(&cluster, &format!("backup create {file}"));
+        let snapshot = Backup::open(&beside(&cluster, file)).unwrap().layout().unwrap().snapshot();
+        String::from_utf8_lossy(&snapshot).contains("Of the first ship")
+    };
+    let (mut copy, export) = (cluster.copy("a"), run(&cluster, "export"));
+    assert!(holds_it("old.loftbackup"));
+    for count in [1, 0] {
+        assert_eq!(run(&cluster, "layout forget-hidden main"), format!("Hidden values rewritten: {count}\n"));
+    }
+    assert!(!holds_it("new.loftbackup"), "it holds a hidden value");
+    assert_eq!(copy.sync().get("A.part"), "KW-7");
+    assert_eq!(run(&cluster, "export"), export);
+    assert_converged(&mut [copy, cluster.copy("a")]);
 }

@@ -1,9 +1,10 @@
 //! Whoever has one layout learns nothing of another, nor anything that has been deleted from it.
 
+use rustix::process::Signal;
 use serde_json::json;
 
-use super::{api, run};
-use crate::harness::{Api, Cluster};
+use super::{api, assert_refused, copy, run};
+use crate::harness::{Api, Cluster, assert_converged, eventually};
 
 fn add(cluster: &Cluster, user: &str, role: &str, layout: &str) -> Api {
     run(&cluster.path(), &format!("user add {user} --role {role} --layout {layout} --out {user}.json"));
@@ -33,6 +34,35 @@ fn a_sister_has_neither_the_hidden_values_nor_the_users_of_the_first_ship() {
     assert_eq!([&history["follows"][0]["user"], &history["changes"][0]["user"]], ["Loft", "supplier"]);
     let writer = format!("writers/{}", history["follows"][0]["writer"].as_str().unwrap());
     assert_eq!(supplier.get(&writer)["user"], "user 1");
+}
+
+#[test]
+fn a_sister_that_began_as_in_0_4_0_forgets_its_hidden_values_by_itself() {
+    let mut cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    let (buyer, file) = (add(&cluster, "buyer", "editor", "main"), cluster.path());
+    buyer.edit(json!({"op": "create", "shape": "B", "kind": "box", "part": "NAVY-7731"}));
+    buyer.edit(json!({"op": "define", "constraint": "c", "eq": r#"B.part := "KW-1""#}));
+    run(&file, "release create r");
+    run(&file, "layout create sister --from main@r");
+    let (release, supplier) =
+        (buyer.bytes("releases/r/snapshot"), add(&cluster, "supplier", "editor", "sister"));
+    cluster.stop(Signal::TERM);
+    let folder = cluster.dir().join("a-1/layouts/sister/a-1");
+    std::fs::remove_dir_all(&folder).unwrap();
+    let sister = loft_cluster::ClusterFile { layout: "sister".into(), ..cluster.file.clone() };
+    loft_node::create_folder_from(&release, false, &sister, "a-1", &folder).unwrap();
+    cluster.reopen(&[]);
+
+    let mut early = copy(&file, "sister", "a");
+    eventually("the value is gone", || !holds(&supplier, "snapshot", "NAVY"));
+    assert_eq!(supplier.text("export", None), buyer.text("releases/r/export", None));
+    early.save(json!({"op": "remove", "constraint": "c"}));
+    assert_eq!(early.sync().get("B.part"), "KW-1");
+    assert_converged(&mut [early, copy(&file, "sister", "a")]);
+
+    assert_refused(&cluster.dir().join("supplier.json"), "layout forget-hidden sister", "administrator");
+    assert_eq!(run(&file, "layout forget-hidden main"), "Hidden values rewritten: 0\n");
+    assert!(holds(&buyer, "snapshot", "NAVY"));
 }
 
 #[test]
