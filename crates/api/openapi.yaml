@@ -1249,6 +1249,10 @@ paths:
                         names: { type: array, items: { type: string }, description: Every name that leads to it. }
                         sites: { type: array, items: { type: string } }
                         machines: { type: array, items: { type: string } }
+                        crowded_racks:
+                          type: array
+                          description: The racks whose death would stop its `sync`, if there are any.
+                          items: { type: object, properties: { site: { type: string }, rack: { type: string } } }
                         state: { enum: [creating, open, archived] }
                         role: { enum: [viewer, editor, administrator] }
         default: { $ref: "#/components/responses/Refused" }
@@ -1291,6 +1295,7 @@ paths:
                 machines:
                   - name: a-1
                     site: a
+                    rack: r1
                     address: "10.0.1.1:7400"
                     duty: working
                     has_joined: true
@@ -1328,6 +1333,8 @@ paths:
                       description: Machines that need not confirm that it is archived. What they are still saving is lost.
                 - required: [op, machine]
                   properties: { op: { enum: [drain_machine, resume_machine, remove_machine] }, machine: { type: string } }
+                - required: [op, machine, rack]
+                  properties: { op: { const: set_rack }, machine: { type: string }, rack: { type: [string, "null"] } }
                 - required: [op, seconds]
                   properties: { op: { const: replace_after }, seconds: { type: integer, minimum: 1 } }
       responses:

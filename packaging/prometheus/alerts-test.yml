@@ -96,3 +96,17 @@ tests:
         exp_alerts:
           - exp_labels: { severity: ticket, site: a }
             exp_annotations: { summary: "Machines at site a do not report, and still have servers. See `loft machine list`." }
+
+  - name: one site's servers move apart, and another has too few racks
+    interval: 1m
+    input_series:
+      - { series: 'loft_layout_crowded_racks{layout="main",site="a"}', values: 1x10 stale }
+      - { series: 'loft_layout_crowded_racks{layout="main",site="b"}', values: 1x40 }
+      - { series: 'loft_layout_crowded_racks{layout="hull",site="b"}', values: 1x40 }
+    alert_rule_test:
+      - { eval_time: 10m, alertname: LoftTooFewRacks }
+      - eval_time: 40m
+        alertname: LoftTooFewRacks
+        exp_alerts:
+          - exp_labels: { severity: ticket, site: b }
+            exp_annotations: { summary: "One rack's death would stop sync at site b. It needs machines in three racks." }

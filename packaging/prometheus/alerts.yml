@@ -144,6 +144,13 @@ groups:
         annotations:
           summary: "{{ $labels.layout }} has been half created or half moved for long. See `loft status --layout`."
 
+      - alert: LoftTooFewRacks
+        expr: count by (site) (max by (site, layout) (loft_layout_crowded_racks) > 0)
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "One rack's death would stop sync at site {{ $labels.site }}. It needs machines in three racks."
+
       - alert: LoftServersUnchecked
         expr: max by (layout) (loft_layout_unchecked_servers) > 0
         for: 15m

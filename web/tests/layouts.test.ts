@@ -128,6 +128,17 @@ scenario(
   },
 );
 
+scenario(
+  "an administrator is warned of a rack that has most of a site's servers",
+  { layout, people: 1, options: ["--servers", "2"] },
+  async ({ ann, cluster }) => {
+    for (const machine of ["a-1", "a-2"]) cluster.command("machine", "rack", machine, "north");
+    await ann.choose("layouts");
+    await ann.says("crowded-rack", /If rack north at site a dies, exports and releases of main wait/);
+    await ann.page.close();
+  },
+);
+
 scenario("the bare address takes a supplier to the one layout", { layout }, async ({ ann, cluster }) => {
   cluster.command("layout", "create", "hull");
   cluster.command("user", "add", "sam", "--role", "viewer", "--layout", "hull");

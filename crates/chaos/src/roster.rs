@@ -17,24 +17,19 @@ pub struct Roster {
     #[serde(default)]
     tls: Value,
     #[serde(default)]
-    machines: Vec<Machine>,
+    pub(crate) machines: Vec<Node>,
 }
 
-#[derive(Clone, Deserialize)]
-struct Machine {
-    name: String,
-    #[serde(default)]
-    pid: u32,
-}
-
-/// One entry of a cluster file. The last three fields are there only if `loft up` wrote it.
+/// One node or machine of a cluster file. The last four fields are there only if `loft up` wrote it.
 #[derive(Clone, Default, Deserialize)]
 #[expect(missing_docs, reason = "they are the file's own fields")]
 pub struct Node {
     pub name: String,
     pub site: String,
+    #[serde(default)]
     pub role: String,
     pub address: String,
+    pub rack: Option<String>,
     #[serde(default)]
     pub pid: u32,
     #[serde(default)]
@@ -55,8 +50,7 @@ impl Roster {
 
     /// The process that `loft up` started for each node and machine.
     pub(crate) fn pids(&self) -> impl Iterator<Item = (&String, u32)> {
-        let machines = self.machines.iter().map(|it| (&it.name, it.pid));
-        self.nodes.iter().map(|it| (&it.name, it.pid)).chain(machines)
+        self.nodes.iter().chain(&self.machines).map(|it| (&it.name, it.pid))
     }
 
     /// The sites' names, in the file's order.

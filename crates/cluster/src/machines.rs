@@ -14,6 +14,9 @@ pub struct Machine {
     pub site: String,
     /// Where it listens, as `host:port`.
     pub address: String,
+    /// Its rack, if `loft up` gave it one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rack: Option<String>,
     /// The process from which all that runs on it descends, if `loft up` started it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pid: Option<u32>,
@@ -32,7 +35,7 @@ pub struct Shortcut(pub [u8; 16]);
 impl Machine {
     /// One that `loft up` has not started.
     pub fn new(name: String, site: String, address: String) -> Self {
-        Self { name, site, address, pid: None, dir: None, command: Vec::new() }
+        Self { name, site, address, rack: None, pid: None, dir: None, command: Vec::new() }
     }
 }
 

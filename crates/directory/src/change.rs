@@ -51,8 +51,14 @@ pub enum Change {
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         write_off: Vec<String>,
     },
-    /// Adds a machine, or notes its new address.
-    JoinMachine { machine: String, site: String, address: String },
+    /// Adds a machine, or notes its new address. Without a rack, it stays in any that it is in.
+    JoinMachine {
+        machine: String,
+        site: String,
+        address: String,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        rack: Option<String>,
+    },
     /// Has every server moved off a machine.
     DrainMachine { machine: String },
     /// Lets a drained machine take servers again.
@@ -61,6 +67,12 @@ pub enum Change {
     RemoveMachine { machine: String },
     /// Sets how long a machine must be dead before its servers are replaced.
     ReplaceAfter { seconds: u32 },
+    /// Says which rack a machine is in, or with `null` that it shares none.
+    SetRack {
+        machine: String,
+        #[serde(deserialize_with = "Option::deserialize")]
+        rack: Option<String>,
+    },
 }
 
 /// Each site that a roster serves, with the number of its servers there.
@@ -115,7 +127,7 @@ impl Directory {
                 );
                 (layout.life, layout.written_off) = (Life::Deleted, write_off.clone());
             }
-            Change::JoinMachine { machine: name, site, address } => {
+            Change::JoinMachine { machine: name, site, address, rack } => {
                 if let Some((other, _)) =
                     self.machines.iter().find(|it| it.1.address == *address && it.0 != name)
                 {
@@ -134,6 +146,7 @@ impl Directory {
                     machine.site
                 );
                 (machine.address, machine.has_joined) = (address.clone(), true);
+                self.racks.extend(rack.clone().map(|rack| (name.clone(), rack)));
             }
             Change::DrainMachine { machine: name } => {
                 let site = self.machine(name)?.site.clone();
@@ -156,10 +169,16 @@ impl Directory {
                 self.machine(name)?;
                 require!(self.layouts_on(name).next().is_none(), "{name} has servers: drain it first");
                 self.machines.remove(name);
+                self.racks.remove(name);
             }
             Change::ReplaceAfter { seconds } => {
                 require!(*seconds > 0, "the time must be a second or more");
                 self.replace_after_ms = u64::from(*seconds) * 1_000;
+            }
+            Change::SetRack { machine: name, rack } => {
+                self.machine(name)?;
+                self.racks.remove(name);
+                self.racks.extend(rack.clone().map(|rack| (name.clone(), rack)));
             }
         }
         Ok(())

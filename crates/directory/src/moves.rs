@@ -2,12 +2,12 @@
 //!
 //! - A request names the version of the roster that it was decided on, so one that is late or repeated does nothing. None is
 //!   recorded: a roster says itself that it is changing.
-//! - A server moves within its site, to a machine that has no other of that layout's.
+//! - A server moves within its site, to a machine that has no other of that layout's, in a rack that has as few as can be.
 //! - No step gives up a saved edit. A missing server stays so until it hands over, or an administrator writes it off.
 
 use std::collections::BTreeSet;
 
-use loft_roster::{Request, Roster, Stage, machine_of};
+use loft_roster::{Request, Roster, Seat, Stage, machine_of};
 
 use crate::health::Health;
 use crate::placing::Loads;
@@ -32,6 +32,7 @@ enum Cause {
     Dead,
     Unwanted,
     NewSite,
+    SharedRack,
     Overload,
 }
 
@@ -157,6 +158,7 @@ impl<'a> Case<'a> {
                 .filter(|_| self.health.hears_most(roster, roster.set(site, Stage::is_old)))?;
             Some(Need { cause, site: &roster.sites[site], leaving: vec![seat], coming: 1 })
         });
+        let parting = roster.serving_sites().filter_map(|site| self.parting(site));
         let opening = self.placement.lacking_sites();
         let opening = opening.map(|(site, coming)| Need {
             cause: Cause::NewSite,
@@ -164,7 +166,9 @@ impl<'a> Case<'a> {
             leaving: Vec::new(),
             coming: *coming,
         });
-        moving.chain(opening).collect()
+        let mut needs = Vec::from_iter(moving.chain(opening).chain(parting));
+        needs.sort_by_key(|it| it.cause);
+        needs
     }
 
     fn cause(&self, loads: &Loads<'a>, seat: usize) -> Option<Cause> {
@@ -180,6 +184,72 @@ impl<'a> Case<'a> {
             let first = self.roster().set(self.roster().seats[seat].site, Stage::is_old).find(is_due);
             (first == Some(seat)).then_some(Cause::Overload)
         }
+    }
+
+    /// One server should leave the rack that has most of a site's, if that has several and all the site's servers are up.
+    fn parting(&self, site: usize) -> Option<Need<'a>> {
+        let (roster, servers) = (self.roster(), self.roster().set(site, Stage::is_old));
+        let machines = Vec::from_iter(servers.clone().map(|seat| self.machine(seat)));
+        let mates = |&seat: &usize| self.directory.rack_mates(self.machine(seat), &machines);
+        let movable = servers.clone().filter(|seat| mates(seat) > 0 && self.is_run_by_machine(*seat));
+        let seat = movable.max_by_key(mates).filter(|_| servers.clone().all(|seat| self.is_heard(seat)))?;
+        Some(Need { cause: Cause::SharedRack, site: &roster.sites[site], leaving: vec![seat], coming: 1 })
+            .filter(|it| self.placement.unwanted_site().is_none_or(|unwanted| unwanted != it.site))
+    }
+
+    /// The machines that would have a site's other servers, after a request that meets this need too.
+    fn peers<'r>(&self, need: &Need<'a>, request: &'r Request) -> Vec<&'r str>
+    where
+        'a: 'r,
+    {
+        let roster = self.roster();
+        let stays = |&seat: &usize| {
+            let Seat { name, site, .. } = &roster.seats[seat];
+            roster.sites[*site] == need.site
+                && !need.leaving.contains(&seat)
+                && !request.remove.contains(name)
+        };
+        let added = request.add_servers.iter().filter(|it| it.site == need.site);
+        let staying = roster.servers(Stage::is_new).filter(stays).map(|seat| self.machine(seat));
+        staying.chain(added.map(|it| machine_of(&it.name))).collect()
+    }
+
+    /// The machines for a need. It waits for one that is receiving another server, if that is in a better rack than any other.
+    fn choose(
+        &self,
+        need: &Need<'a>,
+        request: &Request,
+        loads: &Loads<'a>,
+        receiving: &BTreeSet<&'a str>,
+    ) -> Option<Vec<&'a str>> {
+        let (usage, used) = (loads.need(self.id, self.layout), self.layout.machines());
+        let (mut peers, from) = (self.peers(need, request), || self.machine(need.leaving[0]));
+        let mates = |machine, peers: &[&str]| self.directory.rack_mates(machine, peers);
+        let is_worth_it = |to| match need.cause {
+            Cause::SharedRack => mates(to, &peers) < mates(from(), &peers) && loads.is_sound(to, usage),
+            Cause::Overload => {
+                mates(to, &peers) <= mates(from(), &peers)
+                    && self.roster().relay_on(to).is_none()
+                    && loads.gain(from(), to, usage).is_some()
+            }
+            _ => true,
+        };
+        let able = loads.ranked(need.site, usage).into_iter();
+        let able =
+            able.filter(|it| self.health.can_run(it, self.id) && !used.contains(it) && is_worth_it(it));
+        let (busy, mut free): (Vec<_>, _) = able.partition(|it| receiving.contains(it));
+        if self.is_in_work() {
+            loads.prefer_idle(&mut free, usage);
+        }
+        let chosen = loads.apart(free, &peers, need.coming, usage);
+        for machine in chosen.get(..need.coming)? {
+            let is_better = |it| mates(it, &peers) < mates(machine, &peers) && loads.is_sound(it, usage);
+            if busy.iter().copied().any(is_better) {
+                return None;
+            }
+            peers.push(machine);
+        }
+        Some(chosen)
     }
 
     /// What a site needs if it has lost its majority, and no other change could bring that back.
@@ -206,26 +276,19 @@ impl<'a> Case<'a> {
         loads: &mut Loads<'a>,
         receiving: &mut BTreeSet<&'a str>,
     ) {
-        let (usage, used) = (loads.need(self.id, self.layout), self.layout.machines());
         let machines = self.directory.working_at(need.site);
         let room = MOVES_PER_SITE.max(machines.clone().count() / 2);
         let busy = machines.filter(|machine| receiving.contains(machine)).count();
         if busy > 0 && busy + need.coming > room {
             return;
         }
-        let mut free = loads.ranked(need.site, usage);
-        free.retain(|it| self.health.can_run(it, self.id) && !used.contains(it) && !receiving.contains(it));
-        free.retain(|machine| {
-            need.cause != Cause::Overload
-                || self.roster().relay_on(machine).is_none()
-                    && loads.gain(self.machine(need.leaving[0]), machine, usage).is_some()
-        });
-        if self.is_in_work() {
-            loads.prefer_idle(&mut free, usage);
+        // A move that is not pressing comes alone.
+        if need.cause >= Cause::SharedRack && request.add_servers.iter().any(|it| it.site == need.site) {
+            return;
         }
-        let Some(chosen) = free.get(..need.coming) else { return };
+        let Some(chosen) = self.choose(need, request, loads, receiving) else { return };
         for machine in chosen {
-            loads.add(machine, usage);
+            loads.add(machine, loads.need(self.id, self.layout));
             receiving.insert(machine);
             request.remove.extend(self.roster().relay_on(machine).map(|relay| relay.name.clone()));
             request.add_servers.extend(self.directory.node_on(machine, self.roster().name_on(machine)));

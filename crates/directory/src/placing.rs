@@ -1,4 +1,4 @@
-//! Choosing a machine for a server: the one that will have most of its memory and processor left.
+//! Choosing a machine for a server: one in a rack apart from its peers, and of those the one that will have most of its memory and processor left.
 
 use std::collections::BTreeMap;
 
@@ -9,7 +9,7 @@ use crate::{Directory, Layout, Usage};
 
 /// In choosing a machine, each server counts for this much more than it takes, so that resting ones are spread too.
 const SMALLEST: Usage = Usage { memory_mib: 64, millicores: 20 };
-const RELAY: Usage = Usage { memory_mib: 128, millicores: 300 };
+pub(crate) const RELAY: Usage = Usage { memory_mib: 128, millicores: 300 };
 /// The unit of shares.
 pub(crate) const PERCENT: u64 = 10_000;
 const WHOLE: u64 = 100 * PERCENT;
@@ -132,6 +132,27 @@ impl<'a> Loads<'a> {
         self.carried.get_mut(machine).into_iter().for_each(|it| *it = it.combine(need, u32::saturating_sub));
     }
 
+    /// Whether a machine reports, has not failed lately, and has the memory for one more server.
+    pub fn is_sound(&self, machine: &str, need: Usage) -> bool {
+        self.health.report(machine).is_some()
+            && !self.health.has_failed_lately(machine)
+            && self.shares(machine, need)[0] <= FULL
+    }
+
+    /// Up to so many of these ranked machines. Each is the first sound one whose rack has the fewest peers, with those before it.
+    pub fn apart(&self, mut ranked: Vec<&'a str>, peers: &[&str], count: usize, need: Usage) -> Vec<&'a str> {
+        let mut peers = peers.to_vec();
+        let next = |_| self.take_apart(&mut ranked, &peers, need).inspect(|it| peers.push(it));
+        (0..count).map_while(next).collect()
+    }
+
+    fn take_apart(&self, ranked: &mut Vec<&'a str>, peers: &[&str], need: Usage) -> Option<&'a str> {
+        let rank = |it: &str| {
+            (self.health.report(it).is_none(), !self.is_sound(it, need), self.directory.rack_mates(it, peers))
+        };
+        (0..ranked.len()).min_by_key(|&at| rank(ranked[at])).map(|at| ranked.remove(at))
+    }
+
     /// By how much moving a node would lower the busier of two machines, if that is worth a move.
     pub fn gain(&self, from: &str, to: &str, need: Usage) -> Option<u64> {
         let (before, after) = (self.shares(from, Usage::default()), self.shares(to, need));
@@ -152,15 +173,14 @@ impl<'a> Loads<'a> {
         let gains = report.servers.keys().filter_map(|id| {
             let (layout, roster) = (self.directory.layouts.get(id)?, self.directory.roster(id)?);
             let used = layout.machines();
-            let stays = |seat: &Seat| seat.stage == Stage::Serving && machine_of(&seat.name) == machine;
-            if !roster.seats.iter().any(stays) || !self.health.is_in_work(id, roster) {
-                return None;
-            }
-            let need = self.need(id, layout);
-            let free = self
-                .directory
-                .working_at(site)
-                .filter(|it| !used.contains(it) && roster.relay_on(it).is_none());
+            let stays = |seat: &&Seat| seat.stage == Stage::Serving && machine_of(&seat.name) == machine;
+            let seat = roster.seats.iter().find(stays).filter(|_| self.health.is_in_work(id, roster))?;
+            let peers = roster.set(seat.site, Stage::is_new).map(|it| machine_of(&roster.seats[it].name));
+            let peers = Vec::from_iter(peers.filter(|&it| it != machine));
+            let (need, mates) = (self.need(id, layout), |it| self.directory.rack_mates(it, &peers));
+            let free = self.directory.working_at(site).filter(|it| {
+                !used.contains(it) && roster.relay_on(it).is_none() && mates(it) <= mates(machine)
+            });
             Some((free.filter_map(|to| self.gain(machine, to, need)).max()?, id.as_str()))
         });
         gains.max().map(|(_, id)| id)

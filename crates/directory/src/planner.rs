@@ -206,8 +206,8 @@ impl Planner {
     ) -> Option<Life> {
         let (need, mut chosen) = (loads.need(id, &directory.layouts[id]), Vec::new());
         for (site, count) in &wanted.sites {
-            let ranked = loads.ranked(site, need);
-            chosen.extend_from_slice(ranked.get(..*count).filter(|best| self.is_heard(best[count / 2]))?);
+            let best = loads.apart(loads.ranked(site, need), &[], *count, need);
+            chosen.extend_from_slice(best.get(..*count).filter(|best| self.is_heard(best[count / 2]))?);
         }
         chosen.iter().for_each(|machine| loads.add(machine, need));
         let rank =

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 const LAYOUTS: &str = "layouts/";
 const MACHINES: &str = "machines/";
+const RACKS: &str = "racks/";
 const REPLACE_AFTER: &str = "placement/replace-after-ms";
 const TURN: &str = "placement/turn";
 /// The register takes 256 KiB in one change, and 64 KiB for one key.
@@ -199,13 +200,15 @@ pub struct Directory {
     pub layouts: BTreeMap<String, Layout>,
     /// By name. Each server of the first layout is on one, whether or not that has ever joined.
     pub machines: BTreeMap<String, Machine>,
+    /// By machine, for those that have been given one.
+    pub racks: BTreeMap<String, String>,
     /// How long a machine must be dead before its servers are replaced.
     pub replace_after_ms: u64,
 }
 
 impl Directory {
     /// Where it is in the register.
-    pub const AREAS: [&str; 3] = [LAYOUTS, MACHINES, REPLACE_AFTER];
+    pub const AREAS: [&str; 4] = [LAYOUTS, MACHINES, RACKS, REPLACE_AFTER];
 
     /// Where one layout is in the register.
     pub fn key_of(id: &str) -> String {
@@ -218,9 +221,14 @@ impl Directory {
         roster: Roster,
         entries: impl IntoIterator<Item = (&'a str, &'a [u8])>,
     ) -> serde_json::Result<Self> {
-        let (layouts, machines) = Default::default();
-        let mut directory =
-            Self { first: first.into(), layouts, machines, replace_after_ms: DEFAULT_REPLACE_AFTER_MS };
+        let (layouts, machines, racks) = Default::default();
+        let mut directory = Self {
+            first: first.into(),
+            layouts,
+            machines,
+            racks,
+            replace_after_ms: DEFAULT_REPLACE_AFTER_MS,
+        };
         for Node { name, site, address } in roster.present().map(|seat| roster.node(seat)) {
             directory.machines.insert(
                 machine_of(&name).into(),
@@ -232,6 +240,8 @@ impl Directory {
                 directory.layouts.insert(id.into(), serde_json::from_slice(value)?);
             } else if let Some(name) = key.strip_prefix(MACHINES) {
                 directory.machines.insert(name.into(), serde_json::from_slice(value)?);
+            } else if let Some(name) = key.strip_prefix(RACKS) {
+                directory.racks.insert(name.into(), serde_json::from_slice(value)?);
             } else if key == REPLACE_AFTER {
                 directory.replace_after_ms = serde_json::from_slice(value)?;
             }
@@ -266,11 +276,8 @@ impl Directory {
         for (id, layout) in self.layouts.iter().filter(|(id, new)| old.layouts.get(*id) != Some(new)) {
             changes.insert(Self::key_of(id), Some(encode(layout)));
         }
-        for name in old.machines.keys().chain(self.machines.keys()) {
-            if old.machines.get(name) != self.machines.get(name) {
-                changes.insert(format!("{MACHINES}{name}"), self.machines.get(name).map(encode));
-            }
-        }
+        changes.extend(differences(MACHINES, &old.machines, &self.machines));
+        changes.extend(differences(RACKS, &old.racks, &self.racks));
         if self.replace_after_ms != old.replace_after_ms {
             changes.insert(REPLACE_AFTER.into(), Some(encode(&self.replace_after_ms)));
         }
@@ -302,7 +309,7 @@ impl Directory {
                 roster.seats.iter().any(|seat| machine_of(&seat.name) == machine)
                     || roster.relay_on(machine).is_some()
             }
-            Some(Life::Deleted) | None => !key.starts_with(MACHINES),
+            Some(Life::Deleted) | None => !key.starts_with(MACHINES) && !key.starts_with(RACKS),
         }
     }
 
@@ -336,6 +343,15 @@ impl Directory {
     pub fn report_interval_ms(&self) -> u64 {
         (self.replace_after_ms / 12).clamp(500, 5_000)
     }
+}
+
+fn differences<'a, T: PartialEq + Serialize>(
+    area: &'a str,
+    old: &'a BTreeMap<String, T>,
+    new: &'a BTreeMap<String, T>,
+) -> impl Iterator<Item = (String, Option<Vec<u8>>)> {
+    let changed = old.keys().chain(new.keys()).filter(|name| old.get(*name) != new.get(*name));
+    changed.map(move |name| (format!("{area}{name}"), new.get(name).map(encode)))
 }
 
 fn encode(value: &impl Serialize) -> Vec<u8> {

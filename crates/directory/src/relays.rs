@@ -9,7 +9,7 @@ use loft_roster::{Node, Request, Stage, machine_of};
 use serde::{Deserialize, Serialize};
 
 use crate::health::Health;
-use crate::placing::Loads;
+use crate::placing::{Loads, RELAY};
 use crate::{Directory, Duty, Layout};
 
 /// A node that sends its copies more edits a second than this must hold each back for over 5 ms.
@@ -132,7 +132,7 @@ impl Relays {
                 free.sort_by_key(|machine| {
                     !plans.get(id).is_some_and(|last| last.iter().any(|it| it == machine))
                 });
-                free.truncate(quota.count.saturating_sub(chosen.len()));
+                let mut free = loads.apart(free, &chosen, quota.count.saturating_sub(chosen.len()), RELAY);
                 // Copies prefer any relay to a server, so too few would make matters worse.
                 if chosen.len() + free.len() < servers.max(2) {
                     chosen.truncate(present.len().saturating_sub(1));

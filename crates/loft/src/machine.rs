@@ -45,6 +45,9 @@ struct Join {
     /// The machine's name, which is also its certificate's
     #[arg(long, value_parser = parse_name)]
     name: String,
+    /// The rack that it is in, or whatever else of its site can die with it [default: the one that it was last given]
+    #[arg(long, value_name = "NAME", value_parser = parse_name)]
+    rack: Option<String>,
     /// Its folder. The data folder of a server by this name will do, and keeps its layout
     #[arg(long)]
     dir: PathBuf,
@@ -59,6 +62,17 @@ enum Order {
         /// Print one JSON object, with each machine's layouts, in place of the table
         #[arg(long)]
         json: bool,
+    },
+    /// Says which rack a machine is in. A layout's servers that share one are then moved apart
+    Rack {
+        /// The machine
+        name: String,
+        /// The rack
+        #[arg(value_parser = parse_name, required_unless_present = "none")]
+        rack: Option<String>,
+        /// It shares a rack with no other
+        #[arg(long, conflicts_with = "rack")]
+        none: bool,
     },
     /// Moves every server off a machine, and waits for that. It loses no saved edit, and so fails if a dead machine may
     /// alone have some. The cluster goes on if this is interrupted
@@ -100,13 +114,17 @@ pub fn run(args: Args) -> Result<ExitCode> {
     }
 }
 
-fn join(cluster: ClusterFile, path: &Path, Join { place, name, dir, service }: Join) -> Result<ExitCode> {
+fn join(
+    cluster: ClusterFile,
+    path: &Path,
+    Join { place, name, rack, dir, service }: Join,
+) -> Result<ExitCode> {
     let listed = cluster.known_machines().into_iter().find(|machine| machine.name == name);
     let (site, address) = (place.or(listed.map(|it| (it.site, it.address))))
         .with_context(|| format!("the cluster file has no machine {name}, so give its SITE=HOST:PORT"))?;
     service.bind_fate();
     let machine = service.machine(cluster, path, loft_roster::Node { name, site, address }, dir);
-    let joining = Joining { machine, listen: service.listen, create: service.new, is_leaving: false };
+    let joining = Joining { machine, rack, listen: service.listen, create: service.new, is_leaving: false };
     let ending = loft_node::run_machine(joining)?;
     crate::serve::end(&service, ending)
 }
@@ -118,10 +136,11 @@ async fn give(cluster: &ClusterFile, order: Order) -> Result<()> {
             Ok(writeln!(stdout(), "{}", serde_json::to_string(&list(cluster).await?)?)?)
         }
         Order::List { json: false } => {
-            let headings = ["name", "site", "address", "state", "layouts", "memory", "cores"];
+            let headings = ["name", "site", "address", "state", "layouts", "memory", "cores", "rack"];
             print_table(headings, list(cluster).await?.machines.into_iter().map(row))?;
             Ok(())
         }
+        Order::Rack { name, rack, .. } => change(cluster, &Change::SetRack { machine: name, rack }).await,
         Order::Drain { name } => drain(cluster, name).await,
         Order::WriteOff { name, yes } => write_off::run(cluster, &name, yes).await,
         Order::Resume { name } => change(cluster, &Change::ResumeMachine { machine: name }).await,
@@ -138,8 +157,8 @@ pub async fn list(cluster: &ClusterFile) -> Result<ListedMachines> {
 }
 
 fn row(
-    ListedMachine { name, site, address, duty, layouts, used, capacity, .. }: ListedMachine,
-) -> [String; 7] {
+    ListedMachine { name, site, rack, address, duty, layouts, used, capacity, .. }: ListedMachine,
+) -> [String; 8] {
     let state = match (used, duty) {
         (None, _) => "silent",
         (_, Duty::Working) => "working",
@@ -151,7 +170,7 @@ fn row(
         [format!("{} of {} MiB", used.memory_mib, all.memory_mib), cores]
     });
     let [memory, cores] = figures.unwrap_or_default();
-    [name, site, address, state.into(), layouts.len().to_string(), memory, cores]
+    [name, site, address, state.into(), layouts.len().to_string(), memory, cores, rack.unwrap_or_default()]
 }
 
 /// The directory's own servers may be moving, so it is no failure if they do not answer for a while.

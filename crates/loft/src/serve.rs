@@ -141,7 +141,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let roster = cluster.roster();
         let own = roster.node(roster.index_of(&args.name).context("the cluster file has no such server")?);
         let machine = args.service.machine(cluster, &args.cluster, own, dir);
-        let joining = Joining { machine, listen: args.service.listen, create: false, is_leaving: true };
+        let joining =
+            Joining { machine, rack: None, listen: args.service.listen, create: false, is_leaving: true };
         return end(&args.service, loft_node::run_machine(joining)?);
     }
     let ending = loft_node::run(loft_node::Options {

@@ -2,6 +2,7 @@
 
 mod all;
 mod health;
+mod racks;
 mod show;
 
 use std::io::{Write, stdout};
@@ -18,6 +19,7 @@ use tokio::sync::Semaphore;
 use self::all::Others;
 use self::health::{Depth, Health, Survey};
 pub use self::health::{is_serving, unready};
+use self::racks::Racks;
 pub use self::show::missing;
 
 /// While every node serves, anything else must last this many more surveys to count.
@@ -50,16 +52,24 @@ pub struct Args {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<ExitCode> {
-    let (health, json, text) = match (args.all, &args.cluster.layout) {
-        (true, _) => {
-            let all = Others::survey(&args, None).await?;
-            (all.health(), all.add_to(json!({"healthy": true})), all.lines().join("\n"))
-        }
-        (false, Some(_)) => in_detail(&args).await?,
-        (false, None) => with_others(&args).await?,
-    };
+    let (layouts, racks) = tokio::join!(of_layouts(&args), Racks::survey(&args));
+    let ((health, json, text), racks) = (layouts?, racks.unwrap_or_default());
+    let health = if racks.is_empty() { health } else { health.max(Health::Degraded) };
+    let (json, text) =
+        (racks.add_to(json), Vec::from_iter([text].into_iter().chain(racks.lines())).join("\n"));
     writeln!(stdout(), "{}", if args.json { json.to_string() } else { text })?;
     Ok(ExitCode::from(health as u8))
+}
+
+async fn of_layouts(args: &Args) -> Result<(Health, Value, String)> {
+    match (args.all, &args.cluster.layout) {
+        (true, _) => {
+            let all = Others::survey(args, None).await?;
+            Ok((all.health(), all.add_to(json!({"healthy": true})), all.lines().join("\n")))
+        }
+        (false, Some(_)) => in_detail(args).await,
+        (false, None) => with_others(args).await,
+    }
 }
 
 /// One layout's health, JSON and table.

@@ -18,6 +18,7 @@ use loft_cluster::{ClusterFile, machine_of};
 use loft_node::{StatusClient, once_released};
 use loft_server::{MAX_SITE_SERVERS, MAX_SITES, Roster};
 use loft_store::Folder;
+use loft_wire::Level;
 use loft_workload::demo;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -50,6 +51,9 @@ pub struct Args {
     /// Run this many machines at each site, and place each layout's servers on some of them [default: none, or those of the last run]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=MAX_SITE_MACHINES))]
     machines: Option<u16>,
+    /// Deal each site's machines into this many racks, r1 and on [default: none, or those of the last run]
+    #[arg(long, value_name = "K", requires = "machines", value_parser = clap::value_parser!(u16).range(1..=MAX_SITE_MACHINES))]
+    racks: Option<u16>,
     /// The number of relays at each site [default: 0, or that of the last run]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(..=MAX_SITE_RELAYS))]
     relays: Option<u8>,
@@ -192,7 +196,7 @@ async fn roster_with_other_nodes(cluster: &ClusterFile) -> Option<Roster> {
 /// Waits for the nodes, then gives a cluster that has never taken an edit its first layout.
 async fn open(args: &Args, dir: &Path, cluster: &ClusterFile, import: Option<Import>) -> Result<()> {
     let has_edits = wait_until_serving(cluster).await?;
-    wait_until_joined(cluster).await;
+    wait_until_joined(cluster).await?;
     if let Some(folder) = args.restore.as_deref().filter(|path| crate::backup::list::is_at(path)) {
         say(crate::backup::all::restore(cluster, folder).await?.summary("restored")?);
     }
@@ -255,18 +259,24 @@ async fn wait_until_serving(cluster: &ClusterFile) -> Result<bool> {
     }
 }
 
-async fn wait_until_joined(cluster: &ClusterFile) {
+async fn wait_until_joined(cluster: &ClusterFile) -> Result<()> {
+    let answers = StatusClient::new(cluster)?.all().await;
+    let has_racks = answers.iter().flatten().any(|status| status.level >= Some(Level::RACKS));
     let mut last_report = Instant::now();
-    let mut awaited = Vec::from_iter(cluster.machines.iter().map(|machine| &machine.name));
+    let mut awaited = Vec::from_iter(&cluster.machines);
     while let Some(first) = awaited.first() {
         if last_report.elapsed() >= PROGRESS_INTERVAL {
-            say(format_args!("waiting for {} machines to report, such as {first}", awaited.len()));
+            say(format_args!("waiting for {} machines to report, such as {}", awaited.len(), first.name));
             last_report = Instant::now();
         }
         tokio::time::sleep(POLL_INTERVAL).await;
         let listed = crate::machine::list(cluster).await.map(|it| it.machines).unwrap_or_default();
-        awaited.retain(|name| !listed.iter().any(|it| it.name == **name && it.used.is_some()));
+        awaited.retain(|own| {
+            let found = listed.iter().find(|it| it.name == own.name && it.used.is_some());
+            found.is_none_or(|it| has_racks && own.rack.is_some() && it.rack != own.rack)
+        });
     }
+    Ok(())
 }
 
 /// Progress, which must not end the cluster if nobody reads it any more.

@@ -34,7 +34,7 @@ fn assert_holds(arguments: &[&str], faults: &str, evidence: &[&str]) {
 
 /// Gives a turn to every third lasting fault, from this one on.
 fn assert_outlasts(first: usize) {
-    let lasting = Fault::all().into_iter().filter(|fault| fault.is_lasting());
+    let lasting = Fault::all().into_iter().filter(|&it| it.is_lasting() && it != Fault::LastingKillRack);
     let faults = Vec::from_iter(lasting.skip(first).step_by(3).map(|fault| fault.to_string())).join(",");
     let options =
         ["--seconds", "20", "--clients", "1", "--rate", "10", "--patience", "600", "--faults", &faults];
@@ -60,6 +60,17 @@ fn what_need_not_wait_goes_on_under_the_last_third_of_the_lasting_faults() {
 fn five_sites_release_without_the_sixth() {
     let options = "--seconds 5 --clients 1 --rate 5 --patience 600 --errands releases --faults lasting-absence -- --sites 6 --servers 1";
     assert_holds(&Vec::from_iter(options.split(' ')), "lasting-absence", &["answers_without_a_site"]);
+}
+
+#[test]
+fn nothing_waits_while_a_rack_is_dead_among_three_sites_or_six() {
+    let fault = "lasting-kill-rack";
+    for (sites, seed) in [("3", "1"), ("6", "2")] {
+        let options =
+            ["--seconds", "5", "--clients", "1", "--rate", "10", "--patience", "600", "--seed", seed];
+        let cluster = ["--faults", fault, "--", "--sites", sites, "--machines", "4", "--racks", "3"];
+        assert_holds(&[&options[..], &cluster].concat(), fault, &["verdicts", "releases", "http_syncs"]);
+    }
 }
 
 #[test]

@@ -50,6 +50,8 @@ impl Level {
     pub const PACKED_FILES: Self = Self(8);
     /// The first at which servers work out, and agree on, the layout without an absent site.
     pub const INTERIMS: Self = Self(8);
+    /// The first at which the directory says which rack a machine is in.
+    pub const RACKS: Self = Self(8);
     /// The first at which a cut keeps what its edits replaced, however many they are. Stored cuts can be older.
     pub const WHOLE_CUTS: Self = Self(7);
 

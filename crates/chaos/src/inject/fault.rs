@@ -83,6 +83,8 @@ pub enum Fault {
     LastingSixBack,
     /// A site is cut off and then dies, and the others release without it. It takes three sites or more, of any size
     LastingAbsence,
+    /// Every machine of one rack is down, at one site or at each. It needs `-- --machines N --racks K`
+    LastingKillRack,
 }
 
 impl Fault {

@@ -22,8 +22,11 @@ use crate::workload::Action;
 /// Progress counts only after this long: once servers have noticed the fault, and what was under way has drained.
 pub(super) const ONSET_MS: u64 = 3000;
 
+/// An outage, and what to say of it, unless the cluster cannot have it.
+type Drawn<'a> = Option<(Outage<'a>, String)>;
+
 impl Injector<'_> {
-    /// Gives each lasting kind of fault one turn, if the cluster has three sites of three servers.
+    /// Gives each lasting kind of fault one turn, if the cluster has the servers or racks for it.
     pub(super) fn outlast_each(&self, faults: &[Fault], seed: u64, interrupted: &AtomicBool) -> Result<()> {
         let (roster, mut rng) = (self.cluster.present(), ChaCha8Rng::seed_from_u64(seed));
         rng.set_stream(3);
@@ -34,18 +37,11 @@ impl Injector<'_> {
                 self.outlast_absence(&roster, &mut rng)?;
                 continue;
             }
-            let Some(mut grid) = shuffled_grid(&roster, &mut rng) else { continue };
-            let arbiter = self.wait_until_whole()?;
-            // Two times in three, the arbiter is among the victims.
-            if rng.random_ratio(2, 3) {
-                grid.iter_mut().for_each(|servers| servers.sort_by_key(|node| node.name != arbiter));
-                grid.sort_by_key(|servers| servers[0].name != arbiter);
-            }
-            let order = names(&grid.concat()).join(" ");
+            let draw = if fault == Fault::LastingKillRack { Self::draw_rack } else { Self::draw_on_grid };
+            let Some((outage, detail)) = draw(self, fault, &roster, &mut rng)? else { continue };
             let open = |site: &String| Ok((site.clone(), Session::open(self.stage, &Seat::at(site))?));
             let mut copies = in_parallel(&roster.sites(), open)?;
-            let outage = Outage::of(fault, grid);
-            self.announce(fault, format!("in the order {order}, with {arbiter} as the arbiter"));
+            self.announce(fault, detail);
             self.bring_about(&outage)?;
             wait_ms(ONSET_MS);
             let progress = self.see_progress(&outage, &mut copies, rng.random());
@@ -58,12 +54,37 @@ impl Injector<'_> {
         Ok(())
     }
 
+    fn draw_on_grid<'r>(&self, fault: Fault, roster: &'r Roster, rng: &mut ChaCha8Rng) -> Result<Drawn<'r>> {
+        let Some(mut grid) = shuffled_grid(roster, rng) else { return Ok(None) };
+        let arbiter = self.wait_until_whole()?;
+        // Two times in three, the arbiter is among the victims.
+        if rng.random_ratio(2, 3) {
+            grid.iter_mut().for_each(|servers| servers.sort_by_key(|node| node.name != arbiter));
+            grid.sort_by_key(|servers| servers[0].name != arbiter);
+        }
+        let order = names(&grid.concat()).join(" ");
+        Ok(Some((Outage::of(fault, grid), format!("in the order {order}, with {arbiter} as the arbiter"))))
+    }
+
+    /// It is always the arbiter's, which is the worst.
+    fn draw_rack<'r>(&self, _: Fault, roster: &'r Roster, rng: &mut ChaCha8Rng) -> Result<Drawn<'r>> {
+        if roster.machines.iter().all(|it| it.rack.is_none()) {
+            return Ok(None);
+        }
+        let arbiter = self.wait_until_whole()?;
+        let machine =
+            roster.machines.iter().find(|it| it.name == arbiter).context("the arbiter has moved")?;
+        let outage = Outage::of_rack(roster, machine, rng.random());
+        let dead = names(&[&outage.down[..], &outage.beside].concat()).join(" ");
+        Ok(Some((outage, format!("{dead}, with {arbiter} as the arbiter"))))
+    }
+
     pub(super) fn bring_about(&self, outage: &Outage) -> Result<()> {
         *self.stage.http.frozen.lock().unwrap() =
             outage.frozen.iter().map(|node| node.name.clone()).collect();
         self.cluster.set_paused(&outage.frozen, true)?;
         self.cluster.impair(&outage.links, &outage.disks)?;
-        self.cluster.kill(&[&outage.down[..], &outage.restarted].concat())?;
+        self.cluster.kill(&[&outage.down[..], &outage.beside, &outage.restarted].concat())?;
         outage.wiped.iter().try_for_each(|node| fs::remove_dir_all(&node.dir))?;
         self.restart(&outage.restarted)
     }
@@ -76,6 +97,7 @@ impl Injector<'_> {
             outage.down.iter().try_for_each(|node| fs::remove_dir_all(&node.dir))?;
         }
         self.restart(&outage.down)?;
+        outage.beside.iter().try_for_each(|machine| self.cluster.restart(machine, None))?;
         self.visit_each(&[&outage.down[..], &outage.wiped].concat())
     }
 

@@ -1,7 +1,7 @@
 //! The rows of the manual's "What waits, and for what": what each lasting fault does, and what must go on under it.
 
 use super::{Fault, names};
-use crate::roster::Node;
+use crate::roster::{Node, Roster};
 
 const HUNG_MS: u64 = 1 << 40;
 /// Longer than the silence after which a server gives up on a peer.
@@ -13,6 +13,8 @@ pub type Grid<'a> = [[&'a Node; 3]; 3];
 #[derive(Default)]
 pub struct Outage<'a> {
     pub down: Vec<&'a Node>,
+    /// Machines that are down too, and have none of the layout's servers.
+    pub beside: Vec<&'a Node>,
     /// Killed with those, and started again at once.
     pub restarted: Vec<&'a Node>,
     /// Those of the restarted that lose their folders.
@@ -34,6 +36,19 @@ pub struct Outage<'a> {
 }
 
 impl<'a> Outage<'a> {
+    /// The death of a machine's rack, and with `at_each_site` of all by that name. Nothing may wait.
+    pub fn of_rack(roster: &'a Roster, machine: &Node, at_each_site: bool) -> Self {
+        let mut outage = Self { can_sync: true, ..Self::default() };
+        let is_struck = |it: &&Node| it.rack == machine.rack && (at_each_site || it.site == machine.site);
+        for machine in roster.machines.iter().filter(is_struck) {
+            match roster.servers().into_iter().find(|it| it.name == machine.name) {
+                Some(server) => outage.down.push(server),
+                None => outage.beside.push(machine),
+            }
+        }
+        outage
+    }
+
     pub fn of(fault: Fault, grid: Grid<'a>) -> Self {
         let sites = grid.map(|servers| servers[0].site.as_str());
         let ([a, b, c], [site_a, site_b, site_c]) = (grid, sites);

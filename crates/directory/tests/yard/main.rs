@@ -1,5 +1,6 @@
 //! The planner among simulated machines. [`World`] checks its rules at every step.
 
+mod racks;
 mod world;
 
 use std::collections::BTreeSet;
@@ -21,9 +22,12 @@ fn with_layouts(mut world: World, layouts: usize) -> World {
     world
 }
 
-fn storm(seed: u64) {
+fn storm(seed: u64, has_racks: bool) {
     let mut world = yard(seed, 4, 24 + 12 * (seed % 2) as usize, 8);
     world.mishaps = 0.2;
+    if has_racks {
+        racks::put_in_racks(&mut world, 2);
+    }
     for round in 0..40 {
         let (name, until_ms) =
             (world.any_machine(), world.now_ms + world.random.random_range(0..8 * MINUTE_MS));
@@ -54,11 +58,16 @@ fn storm(seed: u64) {
         let pause_ms = world.random.random_range(1_000..MINUTE_MS) >> world.random.random_range(0..4);
         world.run(pause_ms);
     }
+    if has_racks {
+        // Its rack's only other machine is about to die.
+        world.directory.apply(&Change::ResumeMachine { machine: "s1-0".into() }).unwrap();
+    }
     world.run(8 * MINUTE_MS);
     world.machine("s1-1").down_until_ms = u64::MAX;
     world.run_until_whole(10 * MINUTE_MS);
     world.run(2 * MINUTE_MS);
     assert!(world.is_whole(), "a late request has changed a layout behind the directory's back");
+    assert!(!has_racks || racks::most_in_a_rack(&world) == 1);
     world.crowds.clear();
     world.run(5 * MINUTE_MS);
     assert!(world.layouts.values().all(|it| it.roster().relays.is_empty()));
@@ -168,7 +177,15 @@ fn relays_go_only_where_there_is_room_and_only_if_there_is_room_for_enough() {
 fn every_layout_is_whole_after_a_storm_of_faults() {
     for seed in 0..std::env::var("LOFT_SEEDS").map_or(100, |it| it.parse().unwrap()) {
         println!("seed {seed}");
-        storm(seed);
+        storm(seed, false);
+    }
+}
+
+#[test]
+fn every_layout_is_whole_and_in_different_racks_after_a_storm_of_faults() {
+    for seed in 0..std::env::var("LOFT_SEEDS").map_or(20, |it| it.parse().unwrap()) {
+        println!("seed {seed}");
+        storm(seed, true);
     }
 }
 
@@ -395,7 +412,8 @@ fn a_layout_never_runs_out_of_seats() {
 
 #[test]
 fn the_directory_reads_back_from_its_changes() {
-    let world = yard(6, 3, 12, 2);
+    let mut world = yard(6, 3, 12, 2);
+    racks::put_in_racks(&mut world, 2);
     let roster = || world.layouts["main"].roster().clone();
     let changes = world.directory.changes_since(&Directory::read("main", roster(), []).unwrap());
     let entries = changes.iter().map(|(key, value)| (key.as_str(), value.as_deref().unwrap()));
@@ -419,6 +437,7 @@ fn senseless_changes_are_refused_and_change_nothing() {
         (r#""create_layout","name":"b","servers":0"#, "1 to 5 servers"),
         (r#""create_layout","name":"b","sites":["s0","s0"]"#, "different sites"),
         (r#""create_layout","name":"b","sites":["s9"]"#, "has 0 machines"),
+        (r#""set_rack","machine":"s9-0","rack":"r1""#, "there is no machine"),
         (r#""drain_machine","machine":"s0-0""#, "join one first"),
         (r#""remove_machine","machine":"s0-0""#, "drain it first"),
         (r#""join_machine","machine":"s0-0","site":"s1","address":"h:1""#, "at site s0"),

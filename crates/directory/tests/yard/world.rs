@@ -114,7 +114,7 @@ impl World {
             world
                 .machines
                 .insert(name.clone(), Machine { site: site.clone(), next_report_ms, ..Machine::default() });
-            world.directory.apply(&Change::JoinMachine { machine: name, site, address }).unwrap();
+            world.directory.apply(&Change::JoinMachine { machine: name, site, address, rack: None }).unwrap();
         }
         world
     }
@@ -324,7 +324,13 @@ impl World {
                 (&self.machines[name], directory.machines[name].duty == Duty::Draining);
             let has_trouble =
                 machine.has_disk_failed || machine.failing.contains(id) || self.usage.contains_key(id);
-            assert!(is_drained || has_trouble || machine.was_dead(directory), "{name} was taken for dead");
+            let place = |it: &str| Some((&directory.machines[it].site, directory.racks.get(it)?));
+            let mut others = directory.layouts[id].machines().into_iter().filter(|&it| it != name);
+            let shares_rack = others.any(|it| place(it).is_some() && place(it) == place(name));
+            assert!(
+                is_drained || has_trouble || shares_rack || machine.was_dead(directory),
+                "{name} was taken for dead"
+            );
         }
         for name in &request.give_up {
             assert!(self.machines[machine_of(name)].was_dead(directory), "{name} was given up");

@@ -36,6 +36,9 @@ pub fn prepare(args: &Args, dir: &Path) -> Result<ClusterFile> {
     if let Some(machines) = args.machines {
         add_machines(&mut cluster, machines.into())?;
     }
+    if let Some(racks) = args.racks {
+        deal_into_racks(&mut cluster.machines, racks)?;
+    }
     if let Some(relays) = args.relays {
         set_relays(&mut cluster, relays.into())?;
     }
@@ -87,10 +90,11 @@ pub fn prepare(args: &Args, dir: &Path) -> Result<ClusterFile> {
     if args.allow_faults || has_lines {
         options.extend(["--cuts".into(), text(&dir.join(CUTS_FILE))?]);
     }
-    for Machine { name, dir: folder, command, .. } in &mut cluster.machines {
+    for Machine { name, rack, dir: folder, command, .. } in &mut cluster.machines {
         let folder = text(folder.insert(dir.join(&*name)))?;
         let join = [&program, "machine", "join", "--cluster", &nodes_file, "--name", name, "--dir", &folder];
         *command = join.into_iter().map(String::from).chain(options.clone()).collect();
+        command.extend(rack.iter().flat_map(|rack| ["--rack".into(), rack.clone()]));
     }
     for node in &mut cluster.nodes {
         if let Some(machine) = cluster.machines.iter().find(|it| it.name == machine_of(&node.name)) {
@@ -187,6 +191,17 @@ fn add_machines(cluster: &mut ClusterFile, count: usize) -> Result<()> {
     }
     machines.sort_by(|one, other| one.site.cmp(&other.site));
     cluster.machines = machines;
+    Ok(())
+}
+
+/// In turn, so that the first layout's servers are in different ones.
+fn deal_into_racks(machines: &mut [Machine], racks: u16) -> Result<()> {
+    for site in machines.chunk_by_mut(|one, other| one.site == other.site) {
+        ensure!(site.len() >= racks.into(), "--racks {racks} needs at least as many --machines");
+        for (machine, number) in site.iter_mut().zip((1..=racks).cycle()) {
+            machine.rack = Some(format!("r{number}"));
+        }
+    }
     Ok(())
 }
 

@@ -376,6 +376,23 @@ fn an_upgrade_raises_the_layouts_that_rest_or_are_archived() {
 }
 
 #[test]
+fn racks_are_noted_only_once_the_level_is_raised() {
+    let programs = Programs::new();
+    let cluster =
+        programs.old_cluster(&["--sites", "1", "--servers", "1", "--machines", "2", "--racks", "2"]);
+    let (file, racks) = (&cluster.path(), || {
+        let listed = loft().args(["machine", "list", "--json", "--cluster"]).arg(cluster.path()).output();
+        let listed: serde_json::Value = serde_json::from_slice(&listed.unwrap().stdout).unwrap_or_default();
+        json!([listed["machines"][0]["rack"], listed["machines"][1]["rack"]])
+    });
+    crate::yard::assert_refused(file, "machine rack a-1 r9", "loft cluster upgrade");
+    assert_eq!(racks(), json!([null, null]));
+    cluster.file.machines.iter().for_each(|machine| _ = programs.install(&machine.name, NEW));
+    assert!(Process::start(&mut order(&cluster, &["upgrade"])).wait());
+    eventually("each machine has told its rack", || racks() == json!(["r1", "r2"]));
+}
+
+#[test]
 fn a_machine_with_no_server_awake_does_not_restart_into_a_program_that_is_too_new() {
     let programs = Programs::new();
     let cluster = programs.old_cluster(&["--sites", "1", "--servers", "1", "--machines", "2"]);

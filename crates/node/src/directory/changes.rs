@@ -16,6 +16,7 @@ use loft_link::reqwest::Method;
 use loft_release::Release;
 use loft_roster::{Request, machine_of};
 use loft_server::RegisterError;
+use loft_wire::Level;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
@@ -101,12 +102,14 @@ async fn make(node: &Node, user: &User, mut change: Change) -> Result<Json<Value
             write_off.iter().try_for_each(|machine| check_name(machine)).map_err(malformed)?;
             roll_call = Some(RollCall::take(node, layout).await?);
         }
-        Change::JoinMachine { machine, site, address } => {
+        Change::JoinMachine { machine, site, address, rack } => {
             super::feed::require_machine(user)?;
+            rack.as_deref().map_or(Ok(()), check_name).map_err(malformed)?;
             check_name(machine).and(check_name(site)).and(port_of(address)).map_err(malformed)?;
             loft_link::check_plain(node.cluster.tls.as_ref(), address).map_err(malformed)?;
             check_no_twin(node, machine, site, address).await?;
         }
+        Change::SetRack { rack: Some(rack), .. } => check_name(rack).map_err(malformed)?,
         _ => {}
     }
     let turn = node.office.turn.lock().await;
@@ -114,6 +117,10 @@ async fn make(node: &Node, user: &User, mut change: Change) -> Result<Json<Value
         let old = node.directory_in(register).map_err(Failure)?;
         let mut new = Directory::clone(&old);
         new.apply(&change).map_err(|refusal| Failure(refused(refusal)))?;
+        if new.racks != old.racks && register.level() < Some(Level::RACKS) {
+            let why = "machines can be given racks once `loft cluster upgrade` has raised the level";
+            return Err(Failure(refused(Refusal::Rule(why.into()))));
+        }
         if let (Change::DeleteLayout { layout, write_off }, Some(roll_call)) = (&change, &roll_call) {
             roll_call.check_deletion(register, layout, write_off).map_err(|it| Failure(refused(it)))?;
         }

@@ -38,6 +38,7 @@ fn entries(register: &Register) -> impl Iterator<Item = (&str, u64, &[u8])> {
 fn has_news_for(node: &Node, register: &Register, machine: &str, after: u64) -> bool {
     let Ok(directory) = node.directory_in(register) else { return false };
     register.keeping_roster().expected > Some(after)
+        || register.setting_level(loft_wire::Level::own()).expected > Some(after)
         || entries(register).any(|(key, version, _)| version > after && directory.concerns(key, machine))
 }
 

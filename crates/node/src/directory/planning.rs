@@ -52,6 +52,9 @@ pub struct ListedMachine {
     pub name: String,
     /// Its site's name.
     pub site: String,
+    /// Its rack, if it has been given one.
+    #[serde(default)]
+    pub rack: Option<String>,
     /// Its port, as `host:port`.
     pub address: String,
     /// Whether it takes servers.
@@ -143,6 +146,7 @@ pub(super) async fn listed(node: &Node) -> Result<ListedMachines, Problem> {
             used: report.map(Report::used),
             capacity: report.map(|it| it.capacity),
             site: machine.site,
+            rack: directory.racks.get(&name).cloned(),
             address: machine.address,
             duty: machine.duty,
             has_joined: machine.has_joined,

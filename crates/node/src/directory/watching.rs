@@ -104,7 +104,15 @@ pub(super) async fn metrics(State(node): State<Arc<Node>>, user: User) -> Result
     let counts = gauges("loft_layouts", &["state"], "Layouts that are being created, awake or at rest.");
     let placing =
         gauges("loft_layout_placing", &["layout"], "1 while it is being created, or a server of it moves.");
+    let crowded = gauges(
+        "loft_layout_crowded_racks",
+        &["layout", "site"],
+        "The racks whose death would stop its sync, if any.",
+    );
     for layout in directory.layouts.values() {
+        for rack in directory.crowded_racks(layout) {
+            crowded.with_label_values(&[layout.name(), &rack.site]).inc();
+        }
         let state = match layout.placement() {
             None => "creating",
             Some(_) if awake.contains(layout.name()) => "awake",

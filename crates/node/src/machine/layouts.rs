@@ -8,7 +8,7 @@ use axum::http::request::Parts;
 use loft_access::{Role, bearer};
 use loft_api::Problem;
 use loft_cluster::Located;
-use loft_directory::Life;
+use loft_directory::{CrowdedRack, Life};
 use serde::{Deserialize, Serialize};
 
 use super::Machine;
@@ -36,6 +36,9 @@ pub struct ListedLayout {
     pub sites: Vec<String>,
     /// The machines that have one of its servers.
     pub machines: Vec<String>,
+    /// The racks whose death would stop its `sync`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub crowded_racks: Vec<CrowdedRack>,
     /// `creating`, `open` or `archived`.
     pub state: String,
     /// The caller's.
@@ -69,7 +72,8 @@ pub async fn list(State(machine): State<Arc<Machine>>, head: Parts) -> Result<Js
         let rosters = layout.placement().map(|it| &it.roster).into_iter();
         let sites = rosters.flat_map(|it| it.serving_sites().map(|site| it.sites[site].clone())).collect();
         let (name, names) = (layout.name().into(), layout.names.clone());
-        Some(ListedLayout { id: id.clone(), name, names, sites, machines, state: state.into(), role })
+        let (id, state, crowded_racks) = (id.clone(), state.into(), view.directory.crowded_racks(layout));
+        Some(ListedLayout { id, name, names, sites, machines, crowded_racks, state, role })
     });
     Ok(Json(ListedLayouts { layouts: listed.collect(), complete }))
 }

@@ -14,10 +14,10 @@ const MOST_PERCENT: u64 = 94;
 
 /// Ends the largest child whenever they take too much together. It starts again, and is replaced if that goes on.
 pub async fn keep_within_bounds(machine: Arc<Machine>) {
-    let (mut children, capacity_mib) = (machine.children.subscribe(), capacity().memory_mib);
+    let mut children = machine.children.subscribe();
     while let Ok(all) = children.wait_for(|all| all.len() > 1).await.map(|all| all.clone()) {
         let sizes = all.values().filter_map(|child| Some((child, resident_mib(child.pid)?)));
-        if let Some(child) = outgrown(sizes.collect(), capacity_mib) {
+        if let Some(child) = outgrown(sizes.collect(), capacity().memory_mib) {
             child.outgrown.notify_one();
         }
         tokio::time::sleep(INTERVAL).await;

@@ -20,6 +20,7 @@ mod following;
 mod founding;
 mod keeper;
 mod layouts;
+mod limits;
 mod memory;
 mod passing;
 mod reporting;

@@ -8,8 +8,10 @@ use loft_cluster::{Node, Role};
 use loft_directory::Change;
 use loft_link::reqwest::Method;
 use loft_store::Folder;
+use loft_wire::Level;
 use tokio::signal::unix::{SignalKind, signal};
 
+use super::view::View;
 use super::{Machine, MachineOptions, keeper};
 use crate::members::{check_cluster, check_name, create_folder, is_really_new};
 use crate::once_released;
@@ -22,6 +24,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(250);
 pub struct Joining {
     /// The machine.
     pub machine: MachineOptions,
+    /// Its rack. Otherwise it stays in any that the directory has for it.
+    pub rack: Option<String>,
     /// Where to listen, in place of loopback on the machine's port.
     pub listen: Option<SocketAddr>,
     /// Whether this is the first start of a new cluster.
@@ -35,7 +39,7 @@ pub fn run_machine(joining: Joining) -> Result<Ending> {
     block_on(serve(joining))
 }
 
-async fn serve(Joining { machine: options, listen, create, is_leaving }: Joining) -> Result<Ending> {
+async fn serve(Joining { machine: options, rack, listen, create, is_leaving }: Joining) -> Result<Ending> {
     let MachineOptions { cluster, own, dir, certificates, .. } = &options;
     check_cluster(cluster).context("the cluster file is unusable")?;
     check_name(&own.name).and(check_name(&own.site))?;
@@ -64,7 +68,7 @@ async fn serve(Joining { machine: options, listen, create, is_leaving }: Joining
         machine.shortcuts(),
     ));
     let outcome = tokio::select! {
-        Err(refusal) = stay_joined(&machine), if !is_leaving => Err(refusal),
+        Err(refusal) = stay_joined(&machine, rack), if !is_leaving => Err(refusal),
         () = until_empty(&machine), if is_leaving => Ok(Ending::Removed),
         _ = interrupt.recv() => Ok(Ending::Stopped),
         _ = terminate.recv() => Ok(Ending::Stopped),
@@ -91,32 +95,45 @@ async fn until_empty(machine: &Machine) {
 }
 
 /// Fails if the cluster refuses this machine, or later lets another take its name.
-async fn stay_joined(machine: &Machine) -> Result<()> {
-    join(machine).await?;
+async fn stay_joined(machine: &Machine, mut untold_rack: Option<String>) -> Result<()> {
+    let has_racks = |view: &View| view.terms.level >= Some(Level::RACKS);
+    if untold_rack.is_some() {
+        machine.confirm().await;
+    }
+    join(machine, untold_rack.take_if(|_| has_racks(&machine.view()))).await?;
     let mut views = machine.view.subscribe();
     loop {
-        views.wait_for(|view| machine.is_listed_elsewhere(view)).await?;
+        views
+            .wait_for(|view| machine.is_listed_elsewhere(view) || untold_rack.is_some() && has_racks(view))
+            .await?;
         let is_sure = machine.confirm().await && machine.is_listed_elsewhere(&machine.view());
         ensure!(!is_sure, "another machine has joined as {}", machine.name());
+        if let Some(rack) = untold_rack.take_if(|_| has_racks(&machine.view())) {
+            ask_for(machine, &Change::SetRack { machine: machine.name().into(), rack: Some(rack) }).await?;
+        }
         tokio::time::sleep(RETRY_DELAY).await;
     }
 }
 
 /// Has the directory list this machine, however long that takes. What is placed on it runs meanwhile.
-async fn join(machine: &Machine) -> Result<()> {
+async fn join(machine: &Machine, rack: Option<String>) -> Result<()> {
     let loft_roster::Node { name, site, address } = &machine.options.own;
-    let change = Change::JoinMachine { machine: name.clone(), site: site.clone(), address: address.clone() };
+    let change =
+        Change::JoinMachine { machine: name.clone(), site: site.clone(), address: address.clone(), rack };
+    ask_for(machine, &change).await?;
+    tracing::info!("{name} is one of the cluster's machines");
+    machine.report_now.notify_one();
+    Ok(())
+}
+
+async fn ask_for(machine: &Machine, change: &Change) -> Result<()> {
     loop {
         for server in machine.sources() {
             let request = machine.connector.bare_request(Method::POST, &server.address, "/directory");
             let request =
-                request.bearer_auth(&machine.options.cluster.secret).json(&change).timeout(JOIN_TIMEOUT);
+                request.bearer_auth(&machine.options.cluster.secret).json(change).timeout(JOIN_TIMEOUT);
             match request.send().await {
-                Ok(answer) if answer.status().is_success() => {
-                    tracing::info!("{name} is one of the cluster's machines");
-                    machine.report_now.notify_one();
-                    return Ok(());
-                }
+                Ok(answer) if answer.status().is_success() => return Ok(()),
                 Ok(answer) if answer.status().is_client_error() => {
                     bail!("the cluster refuses this machine: {}", loft_link::message_in(answer.text().await?))
                 }

@@ -6,6 +6,8 @@ use std::time::Instant;
 
 use loft_directory::Usage;
 
+use super::limits::Groups;
+
 /// The unit of processor time in `/proc`.
 const TICK_MS: u64 = 10;
 /// A machine's load past so many times that of its nodes is taken to be other programs'.
@@ -28,14 +30,25 @@ fn processor_ms(pid: u32) -> Option<u64> {
     user_and_system.map(|ticks| Some(TICK_MS * ticks.parse::<u64>().ok()?)).sum()
 }
 
+/// What the machine has, or as much of that as its container may use.
 pub fn capacity() -> Usage {
     let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
-    Usage { memory_mib: mib_in("/proc/meminfo", "MemTotal:").unwrap_or_default(), millicores: 1_000 * cores }
+    let (memory_mib, groups) = (mib_in("/proc/meminfo", "MemTotal:").unwrap_or_default(), Groups::own());
+    // The count of cores heeds a quota, but rounds it to whole ones.
+    let quota = groups.millicores().filter(|it| it / 1_000 <= cores.into());
+    Usage {
+        memory_mib: groups.memory_mib().map_or(memory_mib, |it| it.min(memory_mib.into()) as u32),
+        millicores: quota.map_or(1_000 * cores, |it| it as u32),
+    }
 }
 
-/// The time for which the whole machine's cores have been busy.
+/// The time for which the whole machine's cores have been busy. That says nothing of a container that has only some of them.
 fn machine_ms() -> Option<u64> {
     let text = read_to_string("/proc/stat").ok()?;
+    let cores = text.lines().skip(1).take_while(|line| line.starts_with("cpu")).count();
+    if (capacity().millicores as usize) < 1_000 * cores {
+        return None;
+    }
     let columns = Vec::from_iter(text.lines().next()?.split_whitespace());
     let user_nice_system_and_interrupts = [1, 2, 3, 6, 7].into_iter();
     user_nice_system_and_interrupts.map(|at| Some(TICK_MS * columns.get(at)?.parse::<u64>().ok()?)).sum()

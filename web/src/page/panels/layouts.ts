@@ -11,7 +11,13 @@ import { changeLayout, createLayout } from "./manage-layouts";
 const MANY = 9;
 const PATIENCE_MS = 3000;
 
-export type Listed = { id: string; name: string; state: "creating" | "open" | "archived"; role: string };
+export type Listed = {
+  id: string;
+  name: string;
+  state: "creating" | "open" | "archived";
+  role: string;
+  crowded_racks?: { site: string; rack: string }[];
+};
 
 export async function fetchLayouts(): Promise<Listed[]> {
   const { layouts } = await requestJson<{ layouts: Listed[] }>("../../layouts");
@@ -28,6 +34,25 @@ async function livingOrigin(): Promise<string> {
         () => root,
         () => connected,
       );
+}
+
+/** A line for each rack whose death would hold up exports and releases. */
+function rackWarnings(layouts: Listed[]): HTMLElement[] {
+  const names = new Map<string, string[]>();
+  for (const { name, crowded_racks = [] } of layouts) {
+    for (const { site, rack } of crowded_racks) {
+      const place = `rack ${rack} at site ${site}`;
+      names.set(place, [...(names.get(place) ?? []), name]);
+    }
+  }
+  return [...names].map(([place, [first, ...others]]) =>
+    h(
+      "p",
+      { class: "caution", testid: "crowded-rack" },
+      `If ${place} dies, exports and releases of ${first}${others.length > 0 ? ` and ${others.length} more` : ""} wait. `,
+      "That site needs machines in three racks.",
+    ),
+  );
 }
 
 export function layoutList(layouts: Listed[], origin = root): HTMLElement {
@@ -74,6 +99,7 @@ export function layoutList(layouts: Listed[], origin = root): HTMLElement {
     "nav",
     { class: "layouts", "aria-label": "Layouts" },
     isAdministrator && button("New layout…", () => createLayout(layouts, refresh), { testid: "layout-new" }),
+    ...(isAdministrator ? rackWarnings(layouts) : []),
     layouts.length >= MANY && wanted,
     ...rows,
   );

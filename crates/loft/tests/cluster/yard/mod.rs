@@ -4,6 +4,7 @@ mod backups;
 mod layouts;
 mod machines;
 mod moves;
+mod racks;
 mod relays;
 pub mod rest;
 mod revoking;

@@ -11,7 +11,7 @@ use super::{copy, run};
 use crate::harness::{Cluster, eventually};
 
 #[tokio::main(flavor = "current_thread")]
-async fn get(file: &Path, address: &str, path: &str) -> String {
+pub async fn get(file: &Path, address: &str, path: &str) -> String {
     let file = ClusterFile::read(file).unwrap();
     let request = Connector::new(&file).unwrap().bare_request(Method::GET, address, path);
     request.bearer_auth(&file.secret).send().await.unwrap().text().await.unwrap()
