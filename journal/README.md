@@ -136,6 +136,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Many layouts on one cluster](many-layouts.md)
 - [Rest](rest.md)
 - [Neighbours on a machine](neighbours-on-a-machine.md)
+- [Racks](racks.md)
 - [Relays as copies come](relays-as-copies-come.md)
 - [A writer names its user](a-writer-names-its-user.md)
 - [Only an invitation links a person](only-an-invitation-links.md)
