@@ -77,7 +77,9 @@ impl Difference {
         let own = Vec::from_iter(
             stays.extract_if(.., |it| it.is_source && own.contains(&(it.shape.1.origin, &it.field))),
         );
-        let (firm, stays) = (targets(&trial.layout, aims.iter().chain(&own)), targets(&trial.layout, &stays));
+        let (firm, mut stays) =
+            (targets(&trial.layout, aims.iter().chain(&own)), targets(&trial.layout, &stays));
+        stays.extend(self.make.iter().flat_map(|piece| rounded_on_return(&trial.layout, piece)));
         meet(&mut trial, &firm, &stays);
         judge(&Base { aims: &aims, kept, may_ripple: false, work_since }, now, trial)
     }
@@ -197,6 +199,20 @@ impl Difference {
         stays.sort_by_key(|it| !it.is_source);
         stays
     }
+}
+
+/// The numbers of a returning shape that its ties have only rounded, since they now flow the other way.
+fn rounded_on_return(layout: &Layout, piece: &Piece) -> Vec<Target> {
+    const ROUNDING: u64 = 5;
+    let shape = piece.shapes().first().and_then(|it| layout.shape_by(it.1));
+    let (Request::Create { values, .. }, Some(shape)) = (piece.request(), shape) else { return Vec::new() };
+    let target = |(name, value): &(String, Value)| {
+        let attribute = shape.attribute(name)?;
+        let (Value::Number(now), Value::Number(then)) = (attribute.value(), value) else { return None };
+        let target = || Target { shape: shape.id(), field: attribute.field().clone(), value: value.clone() };
+        (1..=ROUNDING).contains(&now.abs_diff(*then)).then(target)
+    };
+    values.iter().filter_map(target).collect()
 }
 
 fn renaming([old, new]: &[String; 2]) -> Question {

@@ -7,7 +7,7 @@ use loft_layout::{
 };
 use loft_piping::LayoutPiping;
 
-use crate::explain::{Problem, eq_showing, noun};
+use crate::explain::{Problem, describe, eq_showing, noun};
 use crate::figure::{SYSTEM, axis_of, number, term};
 use crate::gesture::{offset_of, unwatching};
 use crate::history::{definition_of, in_deleting_order};
@@ -234,6 +234,9 @@ impl Editor {
     /// Replaces a constraint with one that has the same id and follower, and another gap. If that id passes to a
     /// namesake, the new one gets a free one.
     pub(crate) fn set_gap(&mut self, host: &mut impl Host, name: &str, typed: &str) -> bool {
+        if let Some(check) = host.layout().constraint(name).and_then(|it| describe(&it).check) {
+            return self.restate(host, &check, Some(typed));
+        }
         let constraint = host.layout().constraint(name).ok_or_else(|| format!("{name} has been removed"));
         let sight = self.history.end_typing();
         let request = constraint.and_then(|constraint| {

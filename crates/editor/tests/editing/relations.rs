@@ -107,6 +107,10 @@ fn a_flange_keeps_its_distance_from_its_pump_though_it_rides() {
     desk.drag(&[&flange], [50.0, 0.0]);
     assert!(desk.set("P", "x1", "900"));
     assert_eq!(desk.mm([&x, "U.x"]), [505.0, 150.0]);
+    let tie = relations(&mut desk, "U", "name").remove(0);
+    assert_eq!(desk.call("setGap", json!({"constraint": tie, "typed": "200"})), true);
+    assert_eq!(desk.mm([&x, "U.x"]), [550.0, 150.0]);
+    desk.run("undo");
     desk.select(&["U", "P", &flange]);
     assert_eq!(desk.call("turn", json!({"turn": "clockwise"})), true, "{}", desk.problem());
     desk.drag(&["U"], [0.0, 30.0]);
@@ -191,4 +195,17 @@ fn of_two_bounds_at_once_the_loser_is_told_and_can_apply_it_again() {
     assert_eq!(yard.settled(["B.x"]), [450.0]);
     yard.at(0).drag(&["B"], [-900.0, 0.0]);
     assert_eq!(yard.settled(["B.x"]), [150.0]);
+}
+
+#[test]
+#[should_panic(expected = "the bound that was removed still holds it back")]
+fn a_bound_that_is_removed_while_a_colleague_adds_another_stops_pushing() {
+    let mut yard = crate::yard::Yard::new(&[]);
+    yard.at(0).edit(json!({"op": "define", "constraint": "low", "eq": "B.x >= A.right + 50"}));
+    yard.settled([]);
+    yard.at(0).edit(json!({"op": "remove", "constraint": "low"}));
+    yard.at(1).edit(json!({"op": "define", "constraint": "high", "eq": "B.right <= C.x - 50"}));
+    yard.settled([]);
+    yard.at(0).edit(json!({"op": "set", "values": {"B.x": 0}}));
+    assert_eq!(yard.settled(["B.x"]), [0.0], "the bound that was removed still holds it back");
 }

@@ -46,7 +46,7 @@ function words(constraint: Constraint): HTMLElement[] {
       check !== null && !computes && !pending && !broken && h("em", {}, "Watched"),
       broken && h("em", { class: "error" }, check === null ? "Error" : "Broken"),
     ),
-    h("code", { testid: "constraint-flow" }, flow(constraint)),
+    h("code", { testid: "constraint-flow", class: check === null ? undefined : "typed" }, flow(constraint)),
   ];
 }
 

@@ -103,3 +103,32 @@ fn a_release_needs_each_problem_accepted_and_records_them() {
     ));
     assert!(failure_of(&mut offline(&cluster, "check r1.jsonl")).contains("k1: it is out by 20 mm"));
 }
+
+#[test]
+fn relations_come_from_a_file_the_client_and_the_api_and_are_listed_as_typed_when_they_break() {
+    let cluster = Cluster::start(&["--servers", "1"]);
+    let shapes = ["A", "B", "C", "D", "F"].into_iter().zip([0, 1000, 0, 0, -900]);
+    let shapes = shapes.map(|(shape, x)| json!({"shape": shape, "kind": "box", "x": x, "w": 100, "h": 50}));
+    let pitch = json!({"constraint": "p3", "eq": "C.x - B.x = B.x - A.x", "restate": true});
+    let bound = json!({"constraint": "clear", "eq": "A.x >= F.right + 600"});
+    let lines = String::from_iter(shapes.chain([pitch, bound]).map(|it| format!("{it}\n")));
+    fs::write(beside(&cluster, "layout.jsonl"), lines).unwrap();
+    run(&cluster, "import layout.jsonl");
+
+    let (mut copy, api) = (cluster.copy("a"), Api::at(&cluster, "c-1"));
+    api.get("problems?sync=true");
+    api.edit(json!({"op": "define", "constraint": "p4", "eq": "D.x - C.x = C.x - B.x", "restate": true}));
+    api.edit(json!({"op": "set", "values": {"A.x": -5000}}));
+    copy.sync().save(json!({"op": "define", "constraint": "y", "eq": "B.y = A.y"}));
+    copy.save(json!({"op": "define", "constraint": "ring", "eq": "A.y = B.y", "restate": true}));
+    copy.save(json!({"op": "set", "values": {"D.x": 5800}}));
+    let values = copy.ask(json!({"op": "get", "attrs": ["A.x", "B.x", "D.x"]}), "values");
+    assert_eq!(values["values"], json!({"A.x": -200, "B.x": 1800, "D.x": 5800}));
+
+    copy.save(json!({"op": "remove", "constraint": "y"}));
+    copy.save(json!({"op": "set", "values": {"A.y": 20}}));
+    let problems = api.get("problems?sync=true");
+    assert_eq!(problems["problems"][0]["message"], "A.y = B.y is out by 20 mm");
+    api.edit(json!({"op": "remove", "constraint": "ring"}));
+    assert_eq!(copy.sync().ask(json!({"op": "problems"}), "problems")["problems"], json!([]));
+}
