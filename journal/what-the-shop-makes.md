@@ -59,6 +59,29 @@ An edit that brings a deleted shape back does not turn them on, or an Undo would
 
 The editor could have defined `Q.z1 = P.z2` at each joint. A ring of pipes would then close a loop on a third axis, and every stored run would need new constraints before it could be lifted. A gesture writes all the heights that must follow, in one edit. The price is that a colleague's new run can be left behind, which is a `height` problem that **Add a riser** or a second **Height** mends.
 
+## Spools
+
+Pieces are cut first, from each pipe alone, and spools only group them. So no cut depends on a distant change. The grouping takes the welds in an order of need, and joins two sets while they fit.
+
+| order | |
+|---|---|
+| Walk each run from one end, and stop at the limit | One longer piece at the start shifts every later spool, and a tree has no one end |
+| **By each weld's own neighbours: flanges, fittings that touch, short pieces** | A change moves only the welds that compete with it. It leaves more spools than the best packing would |
+
+A name is the oldest pipe and the drawn fitting before its piece. Plain numbers along the pipe were the first idea: a valve put in near its start would have renamed all that follow. A hash has no internal id in it, but nobody could find it on the drawing.
+
+Whether an old spool can serve is asked of its points: their distances from four that are well spread, and the side of the plane that the fourth is on. Distances alone pass a mirror image, which is another spool.
+
+## PCF
+
+A weld usually has two points that coincide, which leaves the gap in the pipe's length. Here it spans its gap. `ProcessQualitySolutions/pcf2iso` read the skid's file: no error or warning, one connected model with three open ends, 15 welds, and eight cuts that agree with ours to its 1/16 inch.
+
 ## The seeded test
 
 `making.rs` draws, lifts, drags, turns and pastes, and then adds up the centre line in floats from places alone. Its first failure, at seed 65, was its own: on a pipe at 55°, a valve's symbol reaches a corner that the valve is 100 mm clear of. Such states, and fittings that are drawn against each other, are left to the tests by hand, and the test fails if they are more than a tenth.
+
+Extended to spools, it found a fault at seed 32: the two ends of a bend of 0.6° are 1 mm apart, and were taken for one port, so a weld's gap was 1 mm out on the sheet and in the PCF. Such a bend, where a level pipe starts to fall, is right by the rule and odd in a shop, which would mitre one weld. A specification has no column that could allow that yet.
+
+## Time
+
+On a generated ship of a million shapes with `--specs`, in a test build on a machine at a load of 170, one block's cut list (1,056 rows) took 1.6 s of the server's processor time with `--no-sync`. With the default sync it took 7.1 to 7.5 s, and a bill of no shapes took as long: that is the server's check of the whole layout before any paper, and not the derivation. So the aim of 2 s is missed there.

@@ -621,7 +621,7 @@ paths:
       operationId: exportLayout
       summary: The layout, or a part of it, as a file
       parameters:
-        - { name: format, in: query, schema: { enum: [jsonl, svg, dxf, drawio, csv, pdf], default: jsonl } }
+        - { name: format, in: query, schema: { enum: [jsonl, svg, dxf, drawio, csv, pdf, pcf, spools], default: jsonl } }
         - { name: paper, in: query, description: The size of PDF sheets., schema: { enum: [A0, A1, A2, A3, A4], default: A3 } }
         - { name: scale, in: query, description: "Their scale, such as `1:50`.", schema: { type: string } }
         - { name: title, in: query, description: Their title. The default is the layout's name., schema: { type: string } }
@@ -683,6 +683,48 @@ paths:
             text/csv: {}
             application/json:
               schema: { type: object, required: [rows], properties: { rows: { type: array, items: { type: object } } } }
+        default: { $ref: "#/components/responses/Refused" }
+
+  /spools:
+    get:
+      operationId: listSpools
+      summary: The spools that have a piece of some pipes
+      parameters:
+        - { name: release, in: query, description: List this release's., schema: { type: string } }
+        - $ref: "#/components/parameters/where"
+        - { name: region, in: query, description: "Two opposite corners, as `X1,Y1,X2,Y2`.", schema: { type: string } }
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/without"
+        - { name: sync, in: query, description: "As for `bom`.", schema: { type: boolean } }
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: By their oldest pipes.
+          headers:
+            Loft-Shortfall: { description: "What it lacks, if anything.", schema: { type: string } }
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [spools, no_specification, uncut]
+                properties:
+                  spools:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, pipes, welds, field_welds, length_mm]
+                      properties:
+                        name: { type: string }
+                        pipes: { type: array, items: { type: string } }
+                        welds: { type: integer, description: Those that the shop makes. }
+                        field_welds: { type: integer, description: Those at its ends. }
+                        length_mm: { type: number, description: Along its centre lines. }
+                        spec: { type: string }
+                  no_specification: { type: array, description: The pipes that have none., items: { type: string } }
+                  uncut: { type: array, description: The pipes that a problem keeps from being cut., items: { type: string } }
+                  release_name: { type: string }
+                  release_digest: { type: string }
+                  made_without: { type: string }
         default: { $ref: "#/components/responses/Refused" }
 
   /specs:
@@ -951,7 +993,7 @@ paths:
       summary: A release as a file
       parameters:
         - $ref: "#/components/parameters/release"
-        - { name: format, in: query, schema: { enum: [jsonl, svg, dxf, drawio, csv, pdf], default: jsonl } }
+        - { name: format, in: query, schema: { enum: [jsonl, svg, dxf, drawio, csv, pdf, pcf, spools], default: jsonl } }
         - { name: paper, in: query, description: The size of PDF sheets., schema: { enum: [A0, A1, A2, A3, A4], default: A3 } }
         - { name: scale, in: query, description: "Their scale, such as `1:50`.", schema: { type: string } }
         - { name: title, in: query, description: Their title. The default is the layout's name., schema: { type: string } }
@@ -1889,6 +1931,11 @@ components:
         shape_counts: { type: object, description: By `how`., additionalProperties: { type: integer } }
         constraint_counts: { type: object, description: By `how`., additionalProperties: { type: integer } }
         check_counts: { type: object, description: By `how`., additionalProperties: { type: integer } }
+        spool_counts: { type: object, description: "By `how`, if either side has specifications.", additionalProperties: { type: integer } }
+        spools:
+          type: array
+          description: Those that are `added` or `changed` are to be made. One that has only been moved or turned is not listed.
+          items: { type: object, required: [spool, how], properties: { spool: { type: string }, how: { enum: [added, changed, removed] } } }
         furthest: { type: number, description: The largest `distance`. }
         shapes:
           type: array

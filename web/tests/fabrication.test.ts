@@ -32,4 +32,9 @@ scenario("imports a specification, and cuts a pipe with a riser by it", { layout
     () => ann.the("piping-parts").locator("span").allTextContents(),
     ["90° elbow", "76", "pipe", "1922.5"],
   );
+  await ann.enter("piping-welds", "1000");
+  await becomes(
+    () => ann.the("piping-parts").locator("li").allTextContents(),
+    ["90° elbow76", "pipe921.75", "pipe999.25"],
+  );
 });

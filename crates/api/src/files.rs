@@ -83,7 +83,7 @@ impl Download {
         query: Option<&Query>,
         options: &ExportOptions,
     ) -> Result<Self, Problem> {
-        Self::written(format.name(), format.media_type(), options.absence.clone(), |file| {
+        Self::written(format.extension(), format.media_type(), options.absence.clone(), |file| {
             loft_exchange::export_with(layout, format, query, options, file)
         })
     }

@@ -3,7 +3,7 @@
 use loft_layout::raw::PIPE_KIND;
 use loft_layout::{Layout, Reading, Request, ShapeView, Value, format_mm, tidied};
 use loft_piping::spec::{SPEC, spec_of};
-use loft_piping::{Item, ShapePiping, Stretch};
+use loft_piping::{FIELD_WELDS, Item, ShapePiping, Stretch};
 use serde::Serialize;
 
 use crate::figure::term;
@@ -35,10 +35,13 @@ impl Specs {
 /// What the inspector says of the selected pipes. What they differ in is empty.
 #[derive(Serialize)]
 #[cfg_attr(test, derive(ts_rs::TS))]
+#[serde(rename_all = "camelCase")]
 pub struct Piping {
     spec: String,
     /// Of their starts and their ends.
     heights: [String; 2],
+    /// As they are typed.
+    field_welds: String,
     /// For one that has a specification and can be cut, each piece and fitting from its start on, with what it takes up.
     parts: Vec<(String, String)>,
 }
@@ -68,6 +71,7 @@ impl Piping {
         Some(Self {
             spec: agreed(&|pipe| spec_of(pipe).unwrap_or_default().into()),
             heights: [0, 1].map(|end| agreed(&|pipe| shown(&height(pipe, end)))),
+            field_welds: agreed(&|pipe| pipe.value(FIELD_WELDS).as_ref().map(shown).unwrap_or_default()),
             parts: stretches.take(MOST_LISTED).map(part).collect(),
         })
     }

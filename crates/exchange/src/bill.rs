@@ -6,12 +6,13 @@ use std::io::{self, BufWriter, Write};
 use loft_formats::Lack;
 use loft_layout::raw::PIPE_KIND;
 use loft_layout::{Field, Layout, Reading, ShapeView, Value, format_mm, name_key, parse_mm, tidied};
-use loft_piping::spec::{Code, ROW_KIND, Row};
-use loft_piping::{Cutting, Derived, Fittings, Form, Item};
+use loft_piping::spec::{Code, ROW_KIND, Row, spec_of};
+use loft_piping::{Cutting, Derived, Fittings, Form, Item, Works};
 use loft_query::{Matcher, Query};
 
 use crate::allowances::{allowances_of, remark_on};
 use crate::export::parts::{ERROR, guarded, write_rows};
+use crate::spools::Making;
 use crate::{Caveat, Exported, Imprint, Shortfall, lacks};
 
 const KEYS: [&str; 3] = ["kind", "part", "bore"];
@@ -19,7 +20,9 @@ const TOTALS: [&str; 2] = ["quantity", "length_mm"];
 const SIDES: [&str; 4] = ["quantity_before", "length_mm_before", "quantity_after", "length_mm_after"];
 const CUTS: [&str; 5] = ["id", "piece", "length_mm", "from_fitting", "to_fitting"];
 /// What else tells a bill's rows apart. A list with no specification has only the last.
-const DETAILS: [&str; 3] = ["angle_deg", "to_bore", "allowances"];
+const DETAILS: [&str; 3] = ["angle_deg", "to_bore", ALLOWANCES];
+const ALLOWANCES: &str = "allowances";
+const SPOOL: &str = "spool";
 const IMPRINTS: [[&str; 2]; 2] = [["release_name", "release_digest"], ["since_name", "since_digest"]];
 const ABSENCES: [&str; 2] = ["made_without", "since_made_without"];
 /// The column that says which shapes a list is of, if not of all.
@@ -52,6 +55,8 @@ pub enum Listing {
     Totals,
     /// Each piece of pipe.
     Cuts,
+    /// Each spool that has a piece of one of the pipes. It is always JSON.
+    Spools,
 }
 
 /// A layout to be counted.
@@ -154,7 +159,9 @@ impl Bill {
             Listing::Totals => {
                 (&KEYS[..], [&TOTALS[..], &SIDES, IMPRINTS.as_flattened(), &ABSENCES].concat())
             }
-            Listing::Cuts => (&KEYS[1..], [&CUTS, IMPRINTS.as_flattened(), &ABSENCES].concat()),
+            Listing::Cuts | Listing::Spools => {
+                (&KEYS[1..], [&CUTS, IMPRINTS.as_flattened(), &ABSENCES].concat())
+            }
         };
         let mut keys = Vec::<String>::new();
         for &name in by.iter().chain(own) {
@@ -193,8 +200,13 @@ impl Bill {
         let shapes = self.shapes(stock.layout, part);
         let (mut counted, mut unplaced) = (shapes.len(), self.unplaced(stock.layout, part, &shapes));
         let (own, mut rows) = match (self.listing, since) {
-            (Listing::Cuts, Some(_)) => return refuse("a cut list cannot be a difference".into()),
-            (Listing::Cuts, None) => ([&CUTS[..], &DETAILS[2..]].concat(), self.cuts(stock.layout, &shapes)),
+            (Listing::Cuts | Listing::Spools, Some(_)) => {
+                return refuse("only a bill can be a difference".into());
+            }
+            (Listing::Spools, None) => return self.spools(stock, shapes, output),
+            (Listing::Cuts, None) => {
+                ([&CUTS[..], &[SPOOL], &DETAILS[2..]].concat(), self.cuts(stock.layout, &shapes))
+            }
             (Listing::Totals, None) => {
                 let totals = self.totals(stock.layout, &shapes).into_iter();
                 (
@@ -215,15 +227,12 @@ impl Bill {
         let unmeasured = rows.iter().filter(|row| row[self.keys.len()..].contains(&Cell::Error)).count();
         // A script may have asked for an attribute of its own under one of these names.
         let has_specs = sides.iter().flatten().any(|it| it.layout.reads(Reading::Specs));
-        let idle = &DETAILS[..if self.is_of_old_releases {
-            DETAILS.len()
-        } else if has_specs {
-            0
-        } else {
-            2
-        }];
+        let is_idle = |name: &str| match name {
+            ALLOWANCES => self.is_of_old_releases,
+            _ => !has_specs && (name == SPOOL || DETAILS.contains(&name)),
+        };
         for at in (self.keys.len()..columns.len()).rev() {
-            if self.keys.iter().any(|it| it == columns[at]) || idle.contains(&columns[at]) {
+            if self.keys.iter().any(|it| it == columns[at]) || is_idle(columns[at]) {
                 columns.remove(at);
                 rows.iter_mut().for_each(|row| _ = row.remove(at));
             }
@@ -257,6 +266,20 @@ impl Bill {
         let note =
             note.or_else(|| self.is_of_old_releases.then(|| remark_on(pipes)).filter(|it| !it.is_empty()));
         Ok(Exported { shapes: counted, left_out: Vec::new(), shortfall, note })
+    }
+
+    fn spools(&self, stock: &Stock, shapes: Vec<ShapeView>, mut output: impl Write) -> io::Result<Exported> {
+        let (count, making) = (shapes.len(), Making::of(stock.layout, shapes, &self.lacks));
+        let [name, digest] = IMPRINTS[0];
+        let release = stock.release.as_ref();
+        let list = making
+            .json()
+            .optional(name, release.map(|it| &it.name))
+            .optional(digest, release.map(|it| &it.digest));
+        let list = list.optional(ABSENCES[0], stock.absence.as_ref().map(ToString::to_string));
+        writeln!(output, "{}", list.finish())?;
+        let note = self.query.as_ref().and_then(|query| query.doubt(stock.layout));
+        Ok(Exported { shapes: count, left_out: Vec::new(), shortfall: making.shortfall(), note })
     }
 
     /// Why what is counted of one side is not the same part of the other.
@@ -307,8 +330,7 @@ impl Bill {
 
     /// Gives a shape the bore and the part number of its row, where it has none of its own.
     fn complete(&self, key: &mut [Cell], kind: &str, row: Row) {
-        let codes = [(PIPE_KIND, Code::Pipe), ("flange", Code::Flange), ("tee", Code::Tee)];
-        let part = codes.iter().find(|it| it.0 == kind).map(|it| Value::Text(row.code(it.1).into()));
+        let part = Code::of(kind).map(|it| Value::Text(row.code(it).into()));
         for (name, value) in [("part", part.into()), ("bore", Cell::Length(row.bore))] {
             self.cell(key, name)
                 .filter(|it| **it == Cell::Empty)
@@ -405,18 +427,30 @@ impl Bill {
     fn cuts(&self, layout: &Layout, shapes: &[ShapeView]) -> Vec<Vec<Cell>> {
         let pipes = Vec::from_iter(shapes.iter().copied().filter(|shape| shape.kind() == PIPE_KIND));
         let key = self.key(layout);
-        let rows = lacks::fittings(layout, &self.lacks).for_each(&pipes, |fittings, pipe| {
+        let fittings = lacks::fittings(layout, &self.lacks);
+        let works =
+            Works::of(&fittings, &Vec::from_iter(pipes.iter().copied().filter(|&it| spec_of(it).is_some())));
+        let rows = fittings.for_each(&pipes, |fittings, pipe| {
             let (mut key, cutting) = (key(pipe), fittings.cutting(pipe));
             cutting.iter().filter_map(|it| it.row).for_each(|row| self.complete(&mut key, PIPE_KIND, row));
             let [id, allowances] = [pipe.name().into(), allowances_of(pipe)].map(|it| [Cell::Text(it)]);
-            let row = |cells: [Cell; 4]| [&key[..], &id, &cells, &allowances].concat();
+            let row = |cells: [Cell; 5]| [&key[..], &id, &cells, &allowances].concat();
             let Some(cutting) = cutting else {
-                return vec![row([Cell::Empty, Cell::Error, Cell::Empty, Cell::Empty])];
+                return vec![row([Cell::Empty, Cell::Error, Cell::Empty, Cell::Empty, Cell::Empty])];
             };
             let piece = |(number, piece): (i64, loft_piping::Piece)| {
                 let [from, to] =
                     piece.between.map(|name| name.map_or(Cell::Empty, |it| Cell::Text(it.into())));
-                row([Cell::Count(number), Cell::Length(piece.length), from, to])
+                let spool = works
+                    .piece(pipe, piece.stretch)
+                    .and_then(|it| Some(works.spools[it.spool?].name.clone()));
+                row([
+                    Cell::Count(number),
+                    Cell::Length(piece.length),
+                    from,
+                    to,
+                    spool.map_or(Cell::Empty, Cell::Text),
+                ])
             };
             (1..).zip(cutting.pieces()).map(piece).collect()
         });

@@ -33,6 +33,7 @@ mod parts;
 mod plan;
 mod report;
 mod requests;
+mod spools;
 mod tally;
 mod text;
 
@@ -51,4 +52,5 @@ pub use parts::specs::write_spec;
 pub use parts::stamp::without_origin;
 pub use plan::{Plan, Unfit};
 pub use report::{Change, Note, Offer, Report, Shown};
+pub use spools::{Remake, spools_to_remake};
 pub use text::Encoding;

@@ -18,7 +18,7 @@ use loft_query::{Area, Query};
 use crate::remote::{Remote, Target, caveat_in};
 use crate::waiting::Without;
 
-/// Write the layout, with all that any site has saved, as a layout file, PDF sheets, SVG, DXF, draw.io or CSV.
+/// Write the layout, with all that any site has saved, as a layout file, PDF sheets, spool sheets, PCF, SVG, DXF, draw.io or CSV.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -142,7 +142,7 @@ pub fn layout_from(paths: &[PathBuf]) -> Result<(Layout, Vec<Lack>)> {
 impl Output {
     /// Gives sheets with no title the name that the layout has now, which a cluster file may not.
     pub async fn entitle(&mut self, cluster: &loft_cluster::ClusterFile) -> Result<()> {
-        if self.title.is_none() && self.format()? == Format::Pdf {
+        if self.title.is_none() && self.format()?.extension() == "pdf" {
             let connector = loft_link::Connector::new(cluster)?;
             let welcome: serde_json::Value =
                 connector.call(None, |node| node.get("nodes")).await?.json().await?;

@@ -38,6 +38,9 @@ struct LayoutArgs {
     /// Constraints in the layout, at most about 3 a shape [default: 2.8 a shape].
     #[arg(long)]
     constraints: Option<usize>,
+    /// Give the pipes heights and a specification, whose three rows are further shapes.
+    #[arg(long)]
+    specs: bool,
     /// The layout's seed.
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -101,7 +104,8 @@ impl LayoutArgs {
             false => (Ship::usual_constraints(shapes), 0),
         };
         let ship = Ship::generate(shapes, self.constraints.unwrap_or(constraints), self.seed)?;
-        let ship = ship.with_attributes(self.attributes.map_or(attributes, usize::from));
+        let ship =
+            ship.with_attributes(self.attributes.map_or(attributes, usize::from)).with_specs(self.specs);
         Ok(Slipway::new(ship, self.knots.into(), &self.habits, self.seed))
     }
 }

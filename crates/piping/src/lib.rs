@@ -44,7 +44,9 @@ pub use self::order::{Guest, filled_ranks, out_of_order};
 pub use self::problem::{CheckPiping, Problem, ProblemKind, Remedy};
 pub use self::reversal::TURNED_ROUND;
 pub use self::seats::Seat;
-pub use self::shop::{Cutting, Derived, Form, Item, Piece, Stretch};
+pub use self::shop::{
+    Component, Cutting, Derived, FIELD_WELDS, Form, Item, Piece, Port, Spool, Stretch, Weld, Works,
+};
 pub use self::space::{DEGREE, Run, Spot};
 pub use self::tags::TAGS;
 pub use self::upgrade::UPGRADE_REASON;

@@ -38,6 +38,18 @@ pub(crate) fn apart(from: Spot, to: Spot) -> i64 {
     (norm(offset(from, to).map(|it| 2 * it)) as i64 + 1) / 2
 }
 
+/// How far the last of four places is from the plane of the others. A mirror changes its sign.
+pub(crate) fn handedness([a, b, c, d]: [Spot; 4]) -> i64 {
+    let base = Run([a, b]);
+    let upright = Run([base.at(base.along(c)), c]);
+    if base.length() <= ROUNDING || upright.length() <= ROUNDING {
+        return 0;
+    }
+    let [Way(one), Way(other)] = [base, upright].map(|it| it.way(1));
+    let normal = [[1, 2], [2, 0], [0, 1]].map(|[i, j]| (one[i] * other[j] - one[j] * other[i]) / UNIT);
+    rounded(dot(normal, offset(a, d)), UNIT)
+}
+
 /// A pipe's start and end.
 #[derive(Clone, Copy, Debug)]
 pub struct Run(pub [Spot; 2]);

@@ -74,6 +74,16 @@ pub fn columns() -> [&'static str; ATTRIBUTES.len()] {
     ATTRIBUTES.map(|name| &name["spec_".len()..])
 }
 
+impl Code {
+    /// The column for shapes of a kind.
+    pub fn of(kind: &str) -> Option<Self> {
+        [("pipe", Self::Pipe), ("flange", Self::Flange), ("tee", Self::Tee)]
+            .into_iter()
+            .find(|it| it.0 == kind)
+            .map(|it| it.1)
+    }
+}
+
 impl Size {
     /// Its heading.
     pub fn heading(self) -> &'static str {

@@ -4,6 +4,7 @@
 use std::cmp::{Ordering, Reverse};
 use std::collections::{BTreeMap, BTreeSet};
 
+use loft_exchange::{Remake, spools_to_remake};
 use loft_formats::ObjectWriter;
 use loft_layout::{CheckView, ConstraintView, Field, Layout, ShapeView, Value, format_mm};
 use loft_piping::with_their_fittings;
@@ -130,7 +131,23 @@ fn differences(
     };
     let kinds = [How::Removed, How::Added, How::Changed, How::Moved];
     let list = |items: Vec<String>| format!("[{}]", items.join(",\n"));
-    ObjectWriter::default()
+    let spools = spools_to_remake([(from, &|it| before.has([it])), (to, &|it| after.has([it]))]);
+    let with_spools = spools.map_or_else(ObjectWriter::default, |spools| {
+        let how = |remake| match remake {
+            Remake::Removed => How::Removed,
+            Remake::Added => How::Added,
+            Remake::Changed => How::Changed,
+        };
+        let mut spools = Vec::from_iter(spools.into_iter().map(|(name, remake)| (how(remake), name)));
+        spools.sort_by_key(|it| it.0);
+        let json = |(how, name): &(How, String)| {
+            ObjectWriter::default().field("spool", name).field("how", how.word()).finish()
+        };
+        ObjectWriter::default()
+            .raw("spool_counts", &counts(&kinds[..3], spools.iter().map(|it| it.0).collect()))
+            .raw("spools", &list(first(&spools, limit, |it| it.0).map(json).collect()))
+    });
+    with_spools
         .raw("shape_counts", &counts(&kinds, shapes.iter().map(|it| it.how).collect()))
         .raw("constraint_counts", &counts(&kinds[..3], constraints.iter().map(|it| it.0).collect()))
         .raw("check_counts", &counts(&kinds[..3], checks.iter().map(|it| it.0).collect()))

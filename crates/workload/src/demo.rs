@@ -30,7 +30,7 @@ const NAMES: [&str; 6] = ["Ingrid", "Tomasz", "Mei", "Kofi", "Lucía", "Arjun"];
 
 /// Writes the sample layout.
 pub fn write_sample(path: &Path) -> Result<()> {
-    let ship = Ship::generate(SAMPLE_SHAPES, Ship::usual_constraints(SAMPLE_SHAPES), 1)?;
+    let ship = Ship::generate(SAMPLE_SHAPES, Ship::usual_constraints(SAMPLE_SHAPES), 1)?.with_specs(true);
     let write = || {
         let mut file = BufWriter::new(std::fs::File::create(path)?);
         ship.lines().try_for_each(|line| writeln!(file, "{line}"))?;

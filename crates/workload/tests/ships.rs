@@ -24,6 +24,15 @@ fn problems(ship: &Ship) -> Vec<String> {
 }
 
 #[test]
+fn a_ship_with_a_specification_has_no_problem_either() {
+    for (shapes, seed) in [(1200, 1), (5003, 2)] {
+        let ship = Ship::generate(shapes, Ship::usual_constraints(shapes), seed).unwrap().with_specs(true);
+        assert!(file(&ship).contains(r#""spec":"EXAMPLE","z1":600"#));
+        assert_eq!(problems(&ship), [""; 0]);
+    }
+}
+
+#[test]
 fn no_ship_has_a_problem() {
     let usual = [300, 301, 450, 1200, 5003].map(|shapes| (shapes, Ship::usual_constraints(shapes)));
     for (shapes, constraints) in usual.into_iter().chain([

@@ -73,7 +73,7 @@ export type Panel = { selected: number, names: Array<string>, system: string | n
 
 export type Pin = { thread: string, at: Point, comments: number, };
 
-export type Piping = { spec: string, heights: [string, string], parts: Array<[string, string]>, };
+export type Piping = { spec: string, heights: [string, string], fieldWelds: string, parts: Array<[string, string]>, };
 
 export type PlacedHandle = { handle: Handle, at: Point, };
 

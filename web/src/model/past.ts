@@ -44,6 +44,8 @@ export type Differences = {
   shape_counts: Record<string, number>;
   constraint_counts: Record<string, number>;
   check_counts?: Record<string, number>;
+  spool_counts?: Record<string, number>;
+  spools?: { spool: string; how: string }[];
   furthest: number;
   shapes: ShapeDifference[];
   constraints: ConstraintDifference[];

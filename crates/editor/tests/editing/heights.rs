@@ -12,6 +12,7 @@ pub const ROWS: [(i64, [f64; 7]); 3] = [
     (50, [76.0, 35.0, 64.0, 76.0, 63.5, 100.0, 2.0]),
     (80, [114.0, 51.0, 86.0, 89.0, 69.9, 160.0, 3.2]),
 ];
+pub const SPOOL: f64 = 4000.0;
 pub const STOCK: f64 = 2500.0;
 
 impl Desk {
@@ -21,7 +22,7 @@ impl Desk {
         for (bore, [elbow90, elbow45, tee, reducer, flange, radius, gap]) in ROWS {
             desk.edit(json!({"op": "create", "shape": format!("spec/S/{bore}"), "kind": "spec_row", "spec_elbow90": elbow90,
                 "spec_elbow45": elbow45, "spec_tee": tee, "spec_reducer": reducer, "spec_flange": flange,
-                "spec_bend_radius": radius, "spec_gap": gap, "spec_stock": STOCK, "spec_spool": 4000}));
+                "spec_bend_radius": radius, "spec_gap": gap, "spec_stock": STOCK, "spec_spool": SPOOL}));
         }
         desk.draw(&[[0, 0], [2000, 0]]);
         assert_eq!(desk.call("setSpec", json!({"typed": "S"})), true);

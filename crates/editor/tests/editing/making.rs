@@ -3,8 +3,8 @@
 
 use std::collections::BTreeMap;
 
-use loft_layout::Value;
-use loft_piping::{Fittings, Form, Item, LayoutPiping};
+use loft_layout::{Layout, Value};
+use loft_piping::{Fittings, Form, Item, LayoutPiping, Spool, Works};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -12,7 +12,7 @@ use serde_json::json;
 
 use crate::cutting::{FITTINGS, text_of};
 use crate::desk::{Desk, seeds};
-use crate::heights::{ROWS, STOCK};
+use crate::heights::{ROWS, SPOOL, STOCK};
 
 type Vector = [f64; 3];
 const NEAR: f64 = 0.01;
@@ -294,6 +294,49 @@ fn audit(desk: &Desk) -> Result<Option<Account>, String> {
     }
 }
 
+fn works(layout: &Layout) -> Works<'_> {
+    Works::of(&Fittings::of(layout), &Vec::from_iter(layout.shapes().filter(|it| it.kind() == "pipe")))
+}
+
+/// Each piece is in one spool that is not too long, and each weld has two ends that are its gap apart.
+fn audit_spools(works: &Works) -> Result<(), String> {
+    let place = |(at, port): (usize, usize)| works.components[at].ports[port].at.map(|it| it as f64 / 1000.0);
+    let mut lengths = vec![0.0; works.spools.len()];
+    for weld in &works.welds {
+        let [one, other] = weld.sides[..] else {
+            return Err(format!("a weld has the sides {:?}", weld.sides));
+        };
+        let (gap, spools) =
+            (distance(place(one), place(other)), [one, other].map(|it| works.components[it.0].spool));
+        if (gap - row(weld.row.bore / 1000)[6]).abs() >= 1.0
+            || !weld.is_field && (spools[0] != spools[1] || spools[0].is_none())
+        {
+            return Err(format!("the weld at {:?} has a gap of {gap}, between {spools:?}", place(one)));
+        }
+        spools[0].filter(|_| !weld.is_field).into_iter().for_each(|it| lengths[it] += gap);
+    }
+    for (at, component) in works.components.iter().enumerate() {
+        let centre = component.centre.map(|it| it as f64 / 1000.0);
+        let length: f64 = (0..component.ports.len()).map(|port| distance(centre, place((at, port)))).sum();
+        match component.spool {
+            Some(spool) => lengths[spool] += length,
+            None if component.kind() == "pipe" => {
+                return Err(format!("the piece at {centre:?} is in no spool"));
+            }
+            None => {}
+        }
+    }
+    let names = BTreeMap::from_iter(
+        works.spools.iter().zip(lengths).map(|(it, length)| (&it.name, (it.length, length))),
+    );
+    let is_right = |&(stated, length): &(i64, f64)| {
+        (stated as f64 / 1000.0 - length).abs() < 0.05 && length < SPOOL + 0.05
+    };
+    (names.len() == works.spools.len() && names.values().all(is_right))
+        .then_some(())
+        .ok_or(format!("the spools are {names:?}"))
+}
+
 fn gesture(desk: &mut Desk, random: &mut ChaCha8Rng) -> Option<()> {
     let pipes = Pipe::all(desk);
     let (pipe, step) =
@@ -322,6 +365,9 @@ fn gesture(desk: &mut Desk, random: &mut ChaCha8Rng) -> Option<()> {
         13 => _ = desk.set(&pipe.name, "bore", &ROWS.choose(random)?.0.to_string()),
         14 => desk.slope(&pipe.name, *[20, -50, 1000].choose(random)?),
         15 => _ = desk.call("turn", turn),
+        18 => {
+            _ = desk.set(&pipe.name, "field_welds", &format!("{:.0}", pipe.length * random.random::<f64>()))
+        }
         16 => {
             desk.call("selectMatches", json!({"query": "has kind"}));
             desk.call("turn", turn);
@@ -359,7 +405,11 @@ fn either_a_problem_is_listed_or_pieces_fittings_and_gaps_add_up_to_the_centre_l
             let problems = desk.host.layout.problems();
             let listed = Vec::from_iter(desk.listed().iter().map(|it| it["name"].clone()));
             assert_eq!(listed, Vec::from_iter(problems.iter().map(|it| it.name())), "seed {seed}");
-            let outcome = if problems.is_empty() { audit(&desk) } else { Ok(None) };
+            let outcome = if problems.is_empty() {
+                audit_spools(&works(&desk.host.layout)).and_then(|()| audit(&desk))
+            } else {
+                Ok(None)
+            };
             let account = outcome.unwrap_or_else(|fault| {
                 let mut file = Vec::new();
                 loft_formats::write_layout(&desk.host.layout, &mut file).unwrap();
@@ -373,6 +423,18 @@ fn either_a_problem_is_listed_or_pieces_fittings_and_gaps_add_up_to_the_centre_l
                 desk = Desk::opening(&before, seed * 100 + step + 2);
                 continue;
             };
+            if step % 10 == 9 {
+                let mut turned = Desk::opening(&desk.host.layout, 1);
+                turned.call("selectMatches", json!({"query": "has kind"}));
+                turned.call("turn", json!({"turn": "clockwise"}));
+                let [old, new] = [&desk, &turned].map(|it| works(&it.host.layout));
+                let serves = |(one, other): (&Spool, &Spool)| {
+                    one.name == other.name && old.serves_as(one, &new, other)
+                };
+                let is_same =
+                    old.spools.len() == new.spools.len() && old.spools.iter().zip(&new.spools).all(serves);
+                assert!(is_same, "seed {seed}, step {step}: a turn of everything changes a spool");
+            }
             for (what, count) in account.counts {
                 *seen.entry(what.split(' ').next().unwrap().into()).or_default() += count;
             }

@@ -9,6 +9,7 @@ mod dxf_frame;
 mod dxf_groups;
 pub(crate) mod imprint;
 pub(crate) mod parts;
+mod pcf;
 pub(crate) mod pdf;
 pub(crate) mod sheet;
 mod svg;
@@ -22,13 +23,14 @@ use std::str::FromStr;
 
 use loft_formats::Lack;
 use loft_layout::{Layout, ShapeView};
-use loft_query::Query;
+use loft_query::{Matcher, Query};
 
 use self::imprint::Imprint;
 use self::parts::Columns;
 use self::pdf::tiles::{Paper, Reduction};
 use self::sheet::Sheet;
 use crate::Caveat;
+use crate::spools::Making;
 
 /// A format that a layout can be written in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,14 +49,26 @@ pub enum Format {
     Csv,
     /// Sheets to scale.
     Pdf,
+    /// ISOGEN's piping component file.
+    Pcf,
+    /// A PDF with a sheet for each spool.
+    Spools,
 }
 
 impl Format {
     /// Every format.
-    pub const ALL: [Format; 6] =
-        [Format::Jsonl, Format::Svg, Format::Dxf, Format::Drawio, Format::Csv, Format::Pdf];
+    pub const ALL: [Format; 8] = [
+        Format::Jsonl,
+        Format::Svg,
+        Format::Dxf,
+        Format::Drawio,
+        Format::Csv,
+        Format::Pdf,
+        Format::Pcf,
+        Format::Spools,
+    ];
 
-    /// Its name, which is also its files' extension.
+    /// Its name.
     pub fn name(self) -> &'static str {
         match self {
             Format::Jsonl | Format::ShownJsonl => "jsonl",
@@ -63,7 +77,14 @@ impl Format {
             Format::Drawio => "drawio",
             Format::Csv => "csv",
             Format::Pdf => "pdf",
+            Format::Pcf => "pcf",
+            Format::Spools => "spools",
         }
+    }
+
+    /// Its files' extension.
+    pub fn extension(self) -> &'static str {
+        if self == Format::Spools { Format::Pdf } else { self }.name()
     }
 
     /// Its `Content-Type`.
@@ -74,7 +95,8 @@ impl Format {
             Format::Dxf => "image/vnd.dxf",
             Format::Drawio => "application/vnd.jgraph.mxfile",
             Format::Csv => "text/csv; charset=utf-8",
-            Format::Pdf => "application/pdf",
+            Format::Pdf | Format::Spools => "application/pdf",
+            Format::Pcf => "text/plain",
         }
     }
 
@@ -126,6 +148,8 @@ pub enum Shortfall {
     Font(char),
     /// The file has no place to say that it was made without a site.
     Unsaid(Caveat),
+    /// So many pipes cannot be cut, such as the one with this id.
+    Uncut(usize, String),
 }
 
 impl Shortfall {
@@ -162,6 +186,11 @@ impl fmt::Display for Shortfall {
                 )
             }
             Self::Unsaid(caveat) => write!(formatter, "the file cannot say that it is {caveat}"),
+            Self::Uncut(count, id) => write!(
+                formatter,
+                "it lacks the pipes that cannot be cut ({count} in all, such as {:.80}): see the problem list",
+                id.escape_default().to_string()
+            ),
             Self::Columns(count) => {
                 write!(formatter, "the list has no room for {count} of the rarest attributes")
             }
@@ -227,6 +256,7 @@ pub fn export_with(
             let exported = layout_file(layout, format, query, &options.lacks, output)?;
             return Ok(Exported { shortfall: exported.shortfall.or(options.unsaid()), ..exported });
         }
+        Format::Pcf | Format::Spools => return for_the_shop(layout, format, query, options, output),
         Format::Svg => |sheet, output| svg::write(sheet, output).map(|()| None),
         Format::Dxf => |sheet, output| dxf::write(sheet, output).map(|()| None),
         Format::Drawio => |sheet, output| drawio::write(sheet, output).map(|()| None),
@@ -242,6 +272,29 @@ pub fn export_with(
     let shortfall = write(&sheet, output)?.or(options.unsaid().filter(|_| has_no_rows));
     output.flush()?;
     Ok(Exported { shapes: sheet.prints.len(), left_out, shortfall, note: None })
+}
+
+/// A part has the pipes that its bill counts.
+fn for_the_shop(
+    layout: &Layout,
+    format: Format,
+    query: Option<&Query>,
+    options: &ExportOptions,
+    output: &mut impl Write,
+) -> io::Result<Exported> {
+    let mut matcher = query.map(|query| Matcher::by_middles(query, layout));
+    let shapes = layout.shapes().filter(|shape| matcher.as_mut().is_none_or(|it| it.matches(shape.slot())));
+    let making = Making::of(layout, shapes, &options.lacks);
+    let shortfall = match format {
+        Format::Pcf => pcf::write(&making, options, output).map(|()| None),
+        _ => pdf::spools::write(&making, query, options, output),
+    }?;
+    output.flush()?;
+    Ok(Exported {
+        shapes: making.pipes.len(),
+        shortfall: making.shortfall().or(shortfall),
+        ..Exported::default()
+    })
 }
 
 fn layout_file(

@@ -12,6 +12,7 @@ mod lists;
 mod revisions;
 mod round_trips;
 mod routes;
+mod spools;
 mod symbols;
 
 use loft_authoring::Authoring;

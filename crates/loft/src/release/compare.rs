@@ -41,7 +41,8 @@ pub async fn run(Args { target, from, to, limit, json }: Args) -> Result<ExitCod
 fn describe(differences: &Value) -> String {
     let mut parts = Vec::new();
     let mut summary = Vec::new();
-    for what in ["shape", "constraint", "check"] {
+    let spools = differences.get("spools").map(|_| "spool");
+    for what in ["shape", "constraint", "check"].into_iter().chain(spools) {
         let detail = if what == "shape" { shape_detail } else { constraint_detail };
         let counts = differences[format!("{what}_counts")].as_object().into_iter().flatten();
         let total: u64 = counts.clone().filter_map(|(_, count)| count.as_u64()).sum();

@@ -32,7 +32,7 @@ pub struct Args {
 pub fn run(Args { file, digest, layout, part }: &Args) -> Result<ExitCode> {
     let (format, name) = (Format::of_path(file).unwrap_or(Format::Jsonl), file.display());
     ensure!(
-        format != Format::Pdf,
+        format.extension() != "pdf",
         "a PDF cannot be checked, since it depends on the fonts of the machine that made it"
     );
     ensure!(

@@ -89,7 +89,19 @@ fn a_specification_is_imported_released_and_frozen_with_the_pipes_that_it_cuts()
     assert_eq!(api.text("import?spec=CS150", Some(revised)).0, 200);
     assert!(run(&["bom", "--cuts"]).contains(",R1,1,2894,elbow,elbow,"));
     assert!(run(&["bom", "--cuts", "--release", "r1"]).contains(",R1,1,2844,elbow,elbow,"));
-    assert!(run(&["release", "compare", "r1"]).contains("spec/CS150/50"));
+    let comparison = run(&["release", "compare", "r1"]);
+    assert!(
+        comparison.contains("spec/CS150/50") && comparison.contains("spools: 0 removed, 0 added, 2 changed"),
+        "{comparison}"
+    );
+    assert_eq!(api.get("releases/r1/compare")["spools"][0], json!({"spool": "P1/F3", "how": "changed"}));
+    let spools: Value = run(&["spools", "--json", "--release", "r1"]).parse().unwrap();
+    assert_eq!((&spools, &spools["spools"][0]["welds"]), (&api.get("spools?release=r1"), &json!(2)));
+    assert!(run(&["spools"]).contains("P4/1"));
+    let pcf = run(&["release", "export", "r1", "--format", "pcf"]);
+    assert!(pcf.contains("ATTRIBUTE2 release r1 digest"), "{pcf}");
+    assert_eq!(api.text("releases/r1/export?format=pcf", None), (200, pcf));
+    assert!(api.text("export?format=spools", None).1.contains("/Count 5"));
 
     run(&["freeze", "skid", "--where", "id = R1"]);
     run(&["problems"]);

@@ -16,7 +16,7 @@ use super::{aside, catch_up};
 use crate::process::Node;
 
 pub(super) fn routes() -> Router<Arc<Node>> {
-    Router::new().route("/layouts/{layout}/bom", get(bom))
+    Router::new().route("/layouts/{layout}/bom", get(bom)).route("/layouts/{layout}/spools", get(spools))
 }
 
 enum Source {
@@ -54,12 +54,28 @@ fn stock((layout, absence, release): &Loaded) -> Stock<'_> {
 }
 
 async fn bom(mut call: Call, State(node): State<Arc<Node>>) -> Result<Response, Problem> {
-    let (release, since) = (call.take_text("release")?, call.take_text("since")?);
+    let since = call.take_text("since")?;
     let (listing, stem) =
         if call.take_flag("cuts")? { (Listing::Cuts, "cuts") } else { (Listing::Totals, "bom") };
     let by = call.take_text("by")?.unwrap_or_default();
-    let mut bill =
+    let bill =
         Bill::new(call.take_part()?, &by, listing, call.take_flag("json")?).map_err(Problem::malformed)?;
+    list(call, node, bill, since, stem).await
+}
+
+async fn spools(mut call: Call, State(node): State<Arc<Node>>) -> Result<Response, Problem> {
+    let bill = Bill::new(call.take_part()?, "", Listing::Spools, true).map_err(Problem::malformed)?;
+    list(call, node, bill, None, "spools").await
+}
+
+async fn list(
+    mut call: Call,
+    node: Arc<Node>,
+    mut bill: Bill,
+    since: Option<String>,
+    stem: &str,
+) -> Result<Response, Problem> {
+    let release = call.take_text("release")?;
     let (source, turn) = match &release {
         Some(name) => {
             catch_up(&node, &mut call).await?;

@@ -212,7 +212,12 @@ impl<'a> Cutter<'a, '_> {
         let ends = members.iter().filter_map(|&pipe| plant.run(pipe)).flat_map(|run| run.0);
         let centre = ends.filter(|&end| apart(end, at) <= NEAR).min().unwrap_or(at);
         let side = if form == Form::Weld { Side::Seam } else { Side::Welded };
-        let mut block = Block::of(Item::Derived(Derived { form, row, owner, centre }), along, span, side);
+        let mut block = Block::of(
+            Item::Derived(Derived { form, row, owner, centre, is_field: false }),
+            along,
+            span,
+            side,
+        );
         self.reduce(&mut block, row, sides.map(|it| it && !is_in_line))?;
         Ok(Some(block))
     }

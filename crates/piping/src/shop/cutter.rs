@@ -1,6 +1,6 @@
 //! Lays out the fittings along a pipe that has a specification, and fills what is between them with pieces and welds.
 
-use loft_layout::{Field, format_mm};
+use loft_layout::{Field, Value, format_mm, parse_mm};
 use loft_solver::in_range;
 
 use super::{Cutting, Derived, Form, Item, SHORTEST_PIECE, Stretch};
@@ -11,6 +11,8 @@ use crate::space::Run;
 use crate::spec::{Row, Size, spec_of};
 use crate::{Plant, Problem, ProblemKind};
 
+/// The attribute of a pipe that lists how far its field welds are from its start, or if that is negative from its end.
+pub const FIELD_WELDS: &str = "field_welds";
 /// Two faces that are no further apart are bolted together.
 pub(super) const WIDEST_GASKET: i64 = 5000;
 /// The most pieces between two fittings.
@@ -78,6 +80,8 @@ pub(super) struct Cutter<'a, 'i> {
     pub row: Row<'a>,
     pub inputs: Vec<u32>,
     pub sequels: Vec<u32>,
+    /// From its start on.
+    field_welds: Vec<i64>,
 }
 
 impl<'a> Plant<'a> {
@@ -89,6 +93,7 @@ impl<'a> Plant<'a> {
     ) -> Result<Cutting<'a>, Fault> {
         let run = self.run(pipe).ok_or(None)?;
         let Some(row) = self.row_of(pipe, pipe)? else { return Cutting::as_drawn(run, seats).ok_or(None) };
+        let field_welds = self.field_welds(pipe, run.length())?;
         let mut cutter = Cutter {
             plant: self,
             index,
@@ -97,6 +102,7 @@ impl<'a> Plant<'a> {
             row,
             inputs: vec![row.shape.slot()],
             sequels: Vec::new(),
+            field_welds,
         };
         let stretches = if run.length() == 0 { Vec::new() } else { cutter.stretches(&seats)? };
         let Cutter { mut inputs, sequels, .. } = cutter;
@@ -104,6 +110,29 @@ impl<'a> Plant<'a> {
         inputs.dedup();
         inputs.retain(|&it| it != pipe);
         Ok(Cutting { run, row: Some(row), stretches, inputs, sequels })
+    }
+
+    fn field_welds(self, pipe: u32, length: i64) -> Result<Vec<i64>, Fault> {
+        let listed = match self.raw().attr_named(pipe, FIELD_WELDS).map(|it| self.raw().shown(it.1)) {
+            None => return Ok(Vec::new()),
+            Some(Value::Number(distance)) => format_mm(distance),
+            Some(Value::Text(text)) => text,
+            Some(_) => return Err(None),
+        };
+        let place = |word: &str| {
+            let along = parse_mm(word).ok().map(|it| if it < 0 { length + it } else { it });
+            along.filter(|it| (0..=length).contains(it)).ok_or_else(|| {
+                let (name, length) = (self.raw().shape_name(pipe), format_mm(length));
+                let message = format!(
+                    "{name} has a field weld at “{word:.40}”, which is no distance along its {length} mm"
+                );
+                self.fault(ProblemKind::Joint, pipe, &[], message)
+            })
+        };
+        let mut places =
+            listed.split([';', ' ']).filter(|it| !it.is_empty()).map(place).collect::<Result<Vec<_>, _>>()?;
+        places.sort_unstable();
+        Ok(places)
     }
 
     pub(super) fn bore(self, pipe: u32) -> Option<i64> {
@@ -158,7 +187,8 @@ impl<'a> Cutter<'a, '_> {
 
     /// Something that this pipe alone has.
     fn own(&self, form: Form, row: Row<'a>, span: [i64; 2]) -> Item<'a> {
-        Item::Derived(Derived { form, row, owner: self.pipe, centre: self.run.at(span[0].midpoint(span[1])) })
+        let centre = self.run.at(span[0].midpoint(span[1]));
+        Item::Derived(Derived { form, row, owner: self.pipe, centre, is_field: false })
     }
 
     fn weld(&self, span: [i64; 2]) -> Stretch<'a> {
@@ -184,6 +214,23 @@ impl<'a> Cutter<'a, '_> {
             stretches.extend(self.between(before, after)?);
             stretches.extend(after.stretches.iter().cloned());
         }
+        for &along in &self.field_welds {
+            let is_bare = stretches
+                .iter()
+                .any(|it| matches!(it.item, Item::Piece) && (it.span[0]..=it.span[1]).contains(&along));
+            let welds = stretches.iter_mut().filter(|it| it.item.is_weld());
+            let nearest = welds.min_by_key(|it| (along - it.span[0].midpoint(it.span[1])).abs());
+            let reach = self.row.bore.max(SHORTEST_PIECE) + 2 * self.row.size(Size::Gap).unwrap_or(0);
+            let is_meant = |it: &&mut Stretch| !is_bare || (along - it.span[0]).abs() <= reach;
+            match nearest.filter(is_meant).map(|it| &mut it.item) {
+                Some(Item::Derived(weld)) => weld.is_field = true,
+                _ => {
+                    let message =
+                        format!("{} has no room for its field weld at {}", self.name(), format_mm(along));
+                    return Err(self.fault(ProblemKind::Joint, along, &[], message));
+                }
+            }
+        }
         Ok(stretches)
     }
 
@@ -201,7 +248,7 @@ impl<'a> Cutter<'a, '_> {
         if welded == [true; 2] && is_within && to >= from && (to - from - gap).abs() < SHORTEST_PIECE {
             return Ok(vec![self.weld(span)]);
         }
-        let bare @ [start, end] = [from + gap * i64::from(welded[0]), to - gap * i64::from(welded[1])];
+        let [start, end] = [from + gap * i64::from(welded[0]), to - gap * i64::from(welded[1])];
         if end - start < SHORTEST_PIECE {
             let by = if end < start { start - end } else { start + SHORTEST_PIECE - end };
             let (name, first, second) = (self.name(), before.name(1), after.name(0));
@@ -215,7 +262,17 @@ impl<'a> Cutter<'a, '_> {
         }
         let with_weld =
             |block: &Block| Some(block.flange_length()).filter(|&it| it > 0).map_or(0, |it| it + gap);
-        let pieces = self.in_stock_lengths(bare, with_weld(before) + with_weld(after))?;
+        let (mut pieces, mut next, mut flanges) = (Vec::new(), start, with_weld(before));
+        for along in self.field_welds.clone() {
+            // One that would leave a stub means the weld that is there already.
+            let seam = centred(along, self.size(self.row, Size::Gap)?);
+            if (seam[0] - next).min(end - seam[1]) >= self.row.bore.max(SHORTEST_PIECE) {
+                pieces.extend(self.in_stock_lengths([next, seam[0]], std::mem::take(&mut flanges))?);
+                pieces.push(self.weld(seam));
+                next = seam[1];
+            }
+        }
+        pieces.extend(self.in_stock_lengths([next, end], flanges + with_weld(after))?);
         let [first, last] =
             [(0, [from, start]), (1, [end, to])].map(|(side, span)| welded[side].then(|| self.weld(span)));
         Ok(first.into_iter().chain(pieces).chain(last).collect())

@@ -8,11 +8,16 @@ mod corners;
 mod cutter;
 mod placed;
 mod problems;
+mod spools;
+mod works;
 
 use std::borrow::Cow;
 
 use loft_layout::format_mm;
 
+pub use self::cutter::FIELD_WELDS;
+pub use self::spools::Spool;
+pub use self::works::{Component, Port, Weld, Works};
 use crate::seats::Seat;
 use crate::space::{Run, Spot};
 use crate::spec::{Code, Row};
@@ -72,10 +77,12 @@ pub struct Derived<'a> {
     pub owner: u32,
     /// Its middle, or where its legs meet. Each pipe that shares it has the same.
     pub centre: Spot,
+    /// Whether it is a weld that the pipe says is to be made on board.
+    pub is_field: bool,
 }
 
 /// The forms of what is derived. Angles are in thousandths of a degree.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[expect(missing_docs, reason = "the names say it")]
 pub enum Form {
     Elbow90,

@@ -3,10 +3,12 @@
 //! They differ as real columns do. Some have a few values, of which one is usual. Some are the same for a whole
 //! spool or block. Some are nearly or wholly distinct.
 
+use loft_piping::spec::ROW_KIND;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::Value;
 
+use super::catalogue::{Kind, System};
 use super::sheet::Shape;
 
 const MATERIALS: &[&str] =
@@ -17,6 +19,9 @@ const INSULATIONS: &[&str] = &["none", "mineral wool 30", "elastomer 19", "miner
 const COATINGS: &[&str] = &["epoxy primer", "hot-dip zinc", "pickled", "PE lining", "rubber lining"];
 const SHAPES_PER_SPOOL: usize = 9;
 const SPOOLS_PER_DRAWING: usize = 14;
+const SPEC: &str = "EXAMPLE";
+const LOWEST_PIPES_MM: usize = 600;
+const DECK_HEIGHT_MM: usize = 2800;
 const BLOCK_LENGTH_MM: i64 = 16_000;
 
 /// The first `count` further attributes of the shape that was drawn at `index`.
@@ -58,6 +63,30 @@ pub(super) fn attributes(
         (format!("data{}", number + 1), value)
     });
     named.into_iter().map(|(name, value)| (name.to_owned(), value)).chain(numbered).take(count)
+}
+
+/// The rows of the example's specification for the bores that a ship has.
+pub(super) fn spec_rows() -> impl Iterator<Item = Value> {
+    let mut lines =
+        include_str!("../../../../examples/specification.csv").lines().skip(1).map(|it| it.split(','));
+    let headings = lines.next().expect("it has headings");
+    lines.filter(|cells| matches!(cells.clone().next(), Some("50" | "80" | "100"))).map(move |mut cells| {
+        let mut row = serde_json::json!({"shape": format!("spec/{SPEC}/{}", cells.next().unwrap_or("")), "kind": ROW_KIND});
+        for (heading, cell) in headings.clone().skip(1).zip(cells) {
+            row[format!("spec_{heading}")] = cell.parse().expect("it holds numbers");
+        }
+        row
+    })
+}
+
+/// Gives a shape's line that specification and its deck's height, if it is a pipe and no part of the hull.
+pub(super) fn specify(shape: &Shape, deck: usize, line: &mut Value) {
+    if shape.kind == Kind::Pipe && shape.system != System::Hull {
+        line["spec"] = SPEC.into();
+        for end in ["z1", "z2"] {
+            line[end] = (LOWEST_PIPES_MM + DECK_HEIGHT_MM * deck).into();
+        }
+    }
 }
 
 /// A number below `bound`. Each doubling of its size is about as likely as the last, so 0 is the most common.

@@ -50,6 +50,7 @@ pub struct Ship {
     deck_ends: Vec<usize>,
     seed: u64,
     attributes: usize,
+    has_specs: bool,
 }
 
 /// A group whose drag changes a large part of the layout.
@@ -87,12 +88,17 @@ impl Ship {
         }
         units
             .retain(|unit| [unit.handle, unit.tag, unit.valve].iter().all(|&shape| sheet.shapes[shape].kept));
-        Ok(Ship { sheet, units, blocks, deck_ends, seed, attributes: 0 })
+        Ok(Ship { sheet, units, blocks, deck_ends, seed, attributes: 0, has_specs: false })
     }
 
     /// Gives each shape so many further attributes: its material, spool, weight and so on. Nothing else changes.
     pub fn with_attributes(self, attributes: usize) -> Ship {
         Ship { attributes, ..self }
+    }
+
+    /// Gives its pipes a specification, whose rows are further shapes, and each deck's pipes a height.
+    pub fn with_specs(self, has_specs: bool) -> Ship {
+        Ship { has_specs, ..self }
     }
 
     /// The lines of its layout file: the shapes, back to front, then the constraints.
@@ -104,14 +110,18 @@ impl Ship {
         shapes
             .into_iter()
             .map(|(index, _)| self.shape_json(index))
+            .chain(data::spec_rows().filter(|_| self.has_specs))
             .chain(constraints.map(|index| sheet.constraint_json(index)))
     }
 
     fn shape_json(&self, index: usize) -> Value {
         let shape = &self.sheet.shapes[index];
         let mut line = shape.to_json();
+        let deck = self.deck_ends.partition_point(|&end| end <= index);
+        if self.has_specs {
+            data::specify(shape, deck, &mut line);
+        }
         if self.attributes > 0 {
-            let deck = self.deck_ends.partition_point(|&end| end <= index);
             for (name, value) in data::attributes(shape, index, deck, self.seed, self.attributes) {
                 line[name] = value;
             }

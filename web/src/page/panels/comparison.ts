@@ -118,12 +118,14 @@ export function showComparison(name: string): void {
       const found = await requestJson<Differences>(releasePath(from.value, `/compare?${query}`), { signal });
       const shapes = section("shape", found.shape_counts, found.shapes.map(shapeRow), more);
       const checks = (found.checks ?? []).map((it) => ({ ...it, constraint: it.check }));
+      const spools = (found.spools ?? []).map(({ spool, how }) => ({ constraint: spool, how }));
       fill(
         result,
         ...cautions,
         ...shapes,
         ...section("constraint", found.constraint_counts, found.constraints.map(constraintRow), more),
         ...section("check", found.check_counts ?? {}, checks.map(constraintRow), more),
+        ...(found.spool_counts ? section("spool", found.spool_counts, spools.map(constraintRow), more) : []),
       );
     } catch (error) {
       if (!signal.aborted) fill(result, h("p", { class: "error" }, sentence(error)));

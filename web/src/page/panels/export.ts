@@ -23,6 +23,8 @@ const FORMATS = {
   drawio: "draw.io diagram",
   bom: "Bill of materials",
   cuts: "Cut list",
+  spools: "Spool sheets, as PDF",
+  pcf: "PCF, for isometric and shop software",
   csv: "CSV list of shapes and their attributes",
   jsonl: "Loft layout file, with every constraint",
 };
@@ -32,9 +34,9 @@ const BILLS = ["bom", "cuts"];
 const SETTINGS: Setting[] = [
   { formats: BILLS, name: "by", label: "Group by attributes", placeholder: "such as system" },
   { formats: ["bom"], name: "since", label: "Difference from release", placeholder: "none" },
-  { formats: ["pdf"], name: "paper", label: "Paper, A0 to A4", placeholder: "A3" },
+  { formats: ["pdf", "spools"], name: "paper", label: "Paper, A0 to A4", placeholder: "A3" },
   { formats: ["pdf"], name: "scale", label: "Scale", placeholder: "to fit, or 1:50" },
-  { formats: ["pdf"], name: "title", label: "Title", placeholder: "the layout’s name" },
+  { formats: ["pdf", "spools"], name: "title", label: "Title", placeholder: "the layout’s name" },
 ];
 const CORNERS = ["Left", "Top", "Right", "Bottom"];
 
@@ -110,7 +112,8 @@ export function showExport(path = "export", release?: string): void {
     if (answer.headers.get("loft-shapes") === "0") throw new Error("there are no shapes there");
     await refreshKnown();
     const name = release ?? known.name;
-    download(isBill ? `${name}-${chosen}.csv` : `${name}.${chosen}`, await answer.blob());
+    const ending = isBill ? `-${chosen}.csv` : chosen === "spools" ? "-spools.pdf" : `.${chosen}`;
+    download(name + ending, await answer.blob());
     const leftOut = Number(answer.headers.get("loft-left-out"));
     const text = `The file leaves out ${count(leftOut, "shape")} whose place or size is an error.`;
     if (leftOut > 0) toast({ key: "export", tone: "warning", text });

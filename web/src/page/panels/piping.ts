@@ -17,6 +17,10 @@ export function pipingSection(): HTMLElement {
   const spec = box("Specification", "piping-spec", "none", (typed) => call("setSpec", { typed }));
   const whole = height("Height", "piping-height", null);
   const ends = [height("At its start", "piping-start", false), height("At its end", "piping-end", true)];
+  let pipe = "";
+  const welds = box("Field welds at", "piping-welds", "1200; -300", (typed) =>
+    call("setValue", { shape: pipe, field: "field_welds", typed }),
+  );
   const to = h("input", {
     placeholder: "To the height",
     testid: "riser-height",
@@ -46,11 +50,12 @@ export function pipingSection(): HTMLElement {
       spec.element,
       whole.element,
       ...ends.map((it) => it.element),
+      welds.element,
       canEdit() && riser,
     ),
     parts,
   );
-  on("panel", ({ piping, selected }) => {
+  on("panel", ({ piping, selected, names }) => {
     section.hidden = !piping;
     if (!piping) return;
     const [start, end] = piping.heights;
@@ -58,6 +63,9 @@ export function pipingSection(): HTMLElement {
     whole.show(start === end ? start : "");
     for (const [at, it] of ends.entries()) it.show(piping.heights[at]);
     for (const element of [riser, ...ends.map((it) => it.element)]) element.hidden = selected > 1;
+    pipe = names[0];
+    welds.show(piping.fieldWelds);
+    welds.element.hidden = selected > 1 || !piping.spec;
     showParts(piping.parts);
   });
   return section;

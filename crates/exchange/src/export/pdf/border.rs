@@ -1,13 +1,15 @@
 //! All of a sheet but its drawing: the frame with its coordinates, the title block, and the key to the other sheets.
 
 use loft_layout::format_mm;
+use loft_query::Query;
 
 use super::pen::{Pen, fill, line, rectangle};
 use super::tiles::{MARGIN, Paper, Reduction, TITLE_GAP, TITLE_HEIGHT, Tile, Tiles, View};
+use crate::ExportOptions;
 use crate::export::sheet::{Colour, Sheet};
 use crate::export::symbols::Point;
 
-const HEAVY: f64 = 0.5;
+pub const HEAVY: f64 = 0.5;
 pub const LIGHT: f64 = 0.13;
 const FONT: f64 = 2.5;
 /// The widths of the title block's cells, but for the first.
@@ -61,19 +63,15 @@ pub fn neighbours(pen: &mut Pen, paper: Paper, tiles: &Tiles, [row, column]: Til
     }
 }
 
-pub fn title_block(pen: &mut Pen, sheet: &Sheet, view: View, heading: &str, remark: &str) {
-    let options = sheet.options;
-    let [[left, _], [right, bottom]] = frame(options.paper);
-    let (top, key) = (bottom + TITLE_GAP, right - KEY_WIDTH);
-    let scale = key - SCALE_WIDTH;
-    for [from, to] in [[left, scale], [scale, key], [key, right]] {
-        pen.rule(rectangle([[from, top], [to, top + TITLE_HEIGHT]]), HEAVY);
-    }
+/// Fills the first cell of a title block, which ends at `right`.
+fn provenance(pen: &mut Pen, options: &ExportOptions, query: Option<&Query>, right: f64, remark: &str) {
+    let [[left, _], [_, bottom]] = frame(options.paper);
+    let top = bottom + TITLE_GAP;
     let (state, digest) = match &options.release {
         Some(release) => (format!("Release {}", release.name), format!("Digest {}", release.digest)),
         None => ("Not a release".into(), String::new()),
     };
-    let mut part = sheet.query.map_or(String::new(), |query| format!("Only where {query}"));
+    let mut part = query.map_or(String::new(), |query| format!("Only where {query}"));
     if let Some((end, _)) = part.char_indices().nth(MOST_TITLE_CHARS) {
         part.replace_range(end.., "…");
     }
@@ -84,12 +82,43 @@ pub fn title_block(pen: &mut Pen, sheet: &Sheet, view: View, heading: &str, rema
         (&part, 17.7, FONT),
         (remark, 21.1, FONT),
     ] {
-        pen.write_in(text, [left + PADDING, top + down], font, scale - left - 2.0 * PADDING);
+        pen.write_in(text, [left + PADDING, top + down], font, right - left - 2.0 * PADDING);
     }
     if let Some(absence) = &options.absence {
         let at = [left + PADDING, top + TITLE_HEIGHT + PADDING + FONT / 2.0];
-        pen.write_in(&format!("Made {absence}"), at, FONT, right - left - 2.0 * PADDING);
+        pen.write_in(&format!("Made {absence}"), at, FONT, options.paper.frame()[0] - 2.0 * PADDING);
     }
+}
+
+/// The title block of a spool's sheet. Its second cell starts at `split`, and has some lines `about` the spool.
+pub fn spool_block(
+    pen: &mut Pen,
+    options: &ExportOptions,
+    query: Option<&Query>,
+    split: f64,
+    about: &[String],
+    remark: &str,
+) {
+    let [[left, _], [right, bottom]] = frame(options.paper);
+    let top = bottom + TITLE_GAP;
+    for [from, to] in [[left, split], [split, right]] {
+        pen.rule(rectangle([[from, top], [to, top + TITLE_HEIGHT]]), HEAVY);
+    }
+    provenance(pen, options, query, split, remark);
+    for (text, (down, font)) in about.iter().zip([(5.0, 5.0), (11.5, 3.5), (16.5, FONT), (20.5, FONT)]) {
+        pen.write_in(text, [split + PADDING, top + down], font, right - split - 2.0 * PADDING);
+    }
+}
+
+pub fn title_block(pen: &mut Pen, sheet: &Sheet, view: View, heading: &str, remark: &str) {
+    let options = sheet.options;
+    let [[left, _], [right, bottom]] = frame(options.paper);
+    let (top, key) = (bottom + TITLE_GAP, right - KEY_WIDTH);
+    let scale = key - SCALE_WIDTH;
+    for [from, to] in [[left, scale], [scale, key], [key, right]] {
+        pen.rule(rectangle([[from, top], [to, top + TITLE_HEIGHT]]), HEAVY);
+    }
+    provenance(pen, options, sheet.query, scale, remark);
     let (start, length) = (scale + PADDING, round_length(view));
     let texts = [
         (heading, 5.0, 5.0),

@@ -2,8 +2,10 @@
 
 mod border;
 mod figures;
+mod isometric;
 mod lettering;
 mod pen;
+pub mod spools;
 pub mod tiles;
 
 use std::io::{self, Write};
@@ -58,32 +60,51 @@ pub fn write(sheet: &Sheet, output: &mut impl Write) -> io::Result<Option<Shortf
     let tiles = Tiles::new(sheet.extent(), &areas, options.paper, options.scale)?;
     let set = Set { sheet, figures, tiles, weight_mm: sheet.line_weight_mm() };
 
-    let (mut document, mut lettering) = (Document::new(), Lettering::new());
-    let release = options.provenance().unwrap_or_default();
-    document.set_metadata(
-        Metadata::new().creator("Loft".into()).title(options.title.clone()).description(release),
-    );
-    let [width, height] = options.paper.size().map(|side| (side * POINTS_PER_MM) as f32);
-    let mut add_page = |draw: &mut dyn FnMut(&mut Pen)| {
-        let mut page =
-            document.start_page_with(PageSettings::from_wh(width, height).expect("paper has a size"));
-        let mut surface = page.surface();
-        surface.push_transform(&Transform::from_scale(POINTS_PER_MM as f32, POINTS_PER_MM as f32));
-        draw(&mut Pen { surface: &mut surface, lettering: &mut lettering });
-        surface.pop();
-    };
+    let mut book = Book::new(options);
     if set.tiles.filled.len() > 1 {
-        add_page(&mut |pen| set.key_plan(pen));
+        book.add_page(|pen| set.key_plan(pen));
     }
     let mut key = None;
     for index in 0..set.tiles.filled.len() {
-        add_page(&mut |pen| {
+        book.add_page(|pen| {
             let key = key.get_or_insert_with(|| set.small_key(pen));
             set.tile(pen, index, key);
         });
     }
-    output.write_all(&document.finish().map_err(|error| io::Error::other(error.to_string()))?)?;
-    Ok(lettering.missing.map(Shortfall::Font))
+    book.finish(output)
+}
+
+/// A document in the making.
+struct Book {
+    document: Document,
+    lettering: Lettering,
+    paper: tiles::Paper,
+}
+
+impl Book {
+    fn new(options: &crate::ExportOptions) -> Self {
+        let mut document = Document::new();
+        let release = options.provenance().unwrap_or_default();
+        document.set_metadata(
+            Metadata::new().creator("Loft".into()).title(options.title.clone()).description(release),
+        );
+        Self { document, lettering: Lettering::new(), paper: options.paper }
+    }
+
+    fn add_page(&mut self, draw: impl FnOnce(&mut Pen)) {
+        let [width, height] = self.paper.size().map(|side| (side * POINTS_PER_MM) as f32);
+        let mut page =
+            self.document.start_page_with(PageSettings::from_wh(width, height).expect("paper has a size"));
+        let mut surface = page.surface();
+        surface.push_transform(&Transform::from_scale(POINTS_PER_MM as f32, POINTS_PER_MM as f32));
+        draw(&mut Pen { surface: &mut surface, lettering: &mut self.lettering });
+        surface.pop();
+    }
+
+    fn finish(self, output: &mut impl Write) -> io::Result<Option<Shortfall>> {
+        output.write_all(&self.document.finish().map_err(|error| io::Error::other(error.to_string()))?)?;
+        Ok(self.lettering.missing.map(Shortfall::Font))
+    }
 }
 
 impl Set<'_> {

@@ -16,7 +16,7 @@ pub const TITLE_HEIGHT: f64 = 24.0;
 pub const TITLE_GAP: f64 = 6.0;
 /// How much of its neighbours a sheet shows.
 const OVERLAP: f64 = 5.0;
-const MOST_SHEETS: usize = 2_000;
+pub const MOST_SHEETS: usize = 2_000;
 /// On how many sheets a shape may be, on average.
 const MOST_SPREAD: usize = 20;
 /// At a smaller scale, a label of the usual size cannot be read.

@@ -1,0 +1,165 @@
+//! Spools, their sheets, and the piping component file.
+
+use loft_exchange::{Bill, Listing, Remake, Shortfall, Stock, spools_to_remake};
+use serde_json::json;
+
+use super::fabrication::{MAIN, SPEC, cuts, import_spec, paper, piping, problems, put, set, skid};
+use super::*;
+
+fn list(layout: &Layout, query: Option<&str>) -> serde_json::Value {
+    let (bill, mut file) =
+        (Bill::new(query.map(|it| it.parse().unwrap()), "", Listing::Spools, true).unwrap(), Vec::new());
+    bill.write(&Stock { layout, release: None, absence: None, part: None }, None, &mut file).unwrap();
+    serde_json::from_slice(&file).unwrap()
+}
+
+/// Each with its pipes, its shop welds and field welds, and its length.
+fn spools(layout: &Layout) -> Vec<String> {
+    let line = |it: &serde_json::Value| {
+        let [name, pipes, shop, field, length] =
+            ["name", "pipes", "welds", "field_welds", "length_mm"].map(|field| &it[field]);
+        format!("{name} {pipes} {shop}+{field} {length}").replace('"', "")
+    };
+    list(layout, None)["spools"].as_array().unwrap().iter().map(line).collect()
+}
+
+#[test]
+fn the_skid_is_split_at_its_flanges_and_by_the_longest_spool() {
+    let layout = skid();
+    assert_eq!(
+        spools(&layout),
+        [
+            "P1/F1 [P1] 2+0 1365",
+            "P1/F3 [P1,R1] 3+1 4287",
+            "P2/1 [P2,P3] 4+2 3140",
+            "P2/2 [P2] 0+2 5897",
+            "P4/1 [P4,P5] 3+1 2863.428"
+        ]
+    );
+    assert_eq!(
+        paper(&layout, Listing::Cuts, &["id", "spool"])[..4],
+        ["P3 P2/1", "P1 P1/F1", "P1 P1/F3", "R1 P1/F3"]
+    );
+    assert_eq!(list(&layout, Some("id = R1"))["spools"], json!([list(&layout, None)["spools"][1]]));
+}
+
+#[test]
+fn a_field_weld_parts_a_piece_or_takes_the_weld_that_is_there() {
+    let mut layout = piping(&[MAIN, ([2000, 0, 0], [2000, 1000, 0], 50)]);
+    assert_eq!(spools(&layout), ["A/1 [A,B] 2+0 3000"]);
+    set(&mut layout, json!({"A.field_welds": "500; -300"}));
+    assert_eq!(cuts(&layout), ["A 499 weld", "A weld 1198 weld", "A weld 221 elbow", "B elbow 922"]);
+    assert_eq!(spools(&layout), ["A/1 [A] 0+1 499", "A/2 [A] 0+2 1198", "A/3 [A,B] 2+1 1299"]);
+    set(&mut layout, json!({"A.field_welds": 2000}));
+    assert_eq!(spools(&layout), ["A/1 [A] 0+1 1922", "B/1 [B] 1+1 1076"]);
+    for wrong in ["2001", "1,500", "10"] {
+        set(&mut layout, json!({"A.field_welds": wrong}));
+        assert!(problems(&layout)[0].contains("field weld at"), "{wrong}");
+        assert_eq!(list(&layout, None)["uncut"], json!(["A"]));
+    }
+}
+
+#[test]
+fn a_flange_parts_two_spools_and_a_welded_valve_does_not() {
+    let mut layout = piping(&[MAIN]);
+    put(&mut layout, "V", "valve", [300, 270]);
+    put(&mut layout, "F", "flange", [975, 50]);
+    assert_eq!(spools(&layout), ["A/1 [A] 3+1 1031.75", "A/F [A] 0+1 966.25"]);
+    set(&mut layout, json!({"A.spec": ""}));
+    assert_eq!(list(&layout, None), json!({"spools": [], "no_specification": ["A"], "uncut": []}));
+}
+
+fn remade(old: &Layout, new: &Layout) -> Vec<String> {
+    let word = |(name, how)| match how {
+        Remake::Removed => format!("-{name}"),
+        Remake::Added => format!("+{name}"),
+        Remake::Changed => name,
+    };
+    spools_to_remake([(old, &|_| true), (new, &|_| true)]).unwrap().into_iter().map(word).collect()
+}
+
+#[test]
+fn a_spool_is_made_again_only_if_the_old_one_cannot_serve() {
+    let (old, mut new) = (skid(), skid());
+    assert_eq!(remade(&old, &new), [""; 0]);
+    set(&mut new, json!({"P5.x2": 5100, "P5.y2": 10_100}));
+    assert_eq!(remade(&old, &new), ["P4/1"]);
+    set(&mut new, json!({"P1.field_welds": 600}));
+    assert_eq!(remade(&old, &new), ["P1/F1", "+P1/F1.2", "P4/1"]);
+    assert_eq!(remade(&new, &old), ["P1/F1", "P4/1", "-P1/F1.2"]);
+    let mut revised = skid();
+    import_spec(&mut revised, "CS150", &SPEC.replace("80,88.9,114,51,86,89", "80,88.9,114,51,86,90"))
+        .unwrap();
+    assert_eq!(remade(&old, &revised), ["P4/1"]);
+
+    let twisted = |place: fn([i64; 3]) -> [i64; 3]| {
+        let corners = [[0, 0, 0], [900, 0, 0], [900, 700, 0], [900, 700, 500]].map(place);
+        piping(&[0, 1, 2].map(|at| (corners[at], corners[at + 1], 50)))
+    };
+    let first = twisted(|it| it);
+    assert_eq!(remade(&first, &twisted(|[x, y, z]| [50 - y, x + 9, z + 70])), [""; 0], "moved and turned");
+    assert_eq!(remade(&first, &twisted(|[x, y, z]| [-x, y, z])), ["A/1"], "mirrored");
+}
+
+/// Each record's keyword, and its lines.
+fn records(file: &str) -> Vec<(&str, Vec<&str>)> {
+    let mut records = Vec::<(_, Vec<_>)>::new();
+    for line in file.lines() {
+        match line.strip_prefix("    ") {
+            Some(attribute) => records.last_mut().unwrap().1.push(attribute),
+            None => records.push((line, Vec::new())),
+        }
+    }
+    records
+}
+
+#[test]
+fn the_components_of_a_pcf_meet_end_to_end() {
+    let mut layout = skid();
+    set(&mut layout, json!({"V1.part": "Ø\nPIPE"}));
+    let file = export(&layout, Format::Pcf, None);
+    let records = records(&file);
+    let count = |keyword| records.iter().filter(|it| it.0 == keyword).count();
+    assert_eq!(
+        ["PIPE", "ELBOW", "TEE", "REDUCER-CONCENTRIC", "FLANGE", "VALVE", "WELD"].map(count),
+        [8, 3, 1, 2, 3, 1, 15]
+    );
+    let mut points = std::collections::BTreeMap::<_, usize>::new();
+    for line in
+        records.iter().flat_map(|it| &it.1).filter(|it| it.starts_with("END-") || it.starts_with("BRANCH"))
+    {
+        *points.entry(Vec::from_iter(line.split(' ').skip(1).take(4)).join(" ")).or_default() += 1;
+    }
+    points.retain(|_, count| *count != 2);
+    assert_eq!(Vec::from_iter(points.keys()), ["0 0 500 50", "4000 -2000 3500 25", "5000 -10000 3500 80"]);
+    let elbow = &records.iter().find(|it| it.0 == "ELBOW").unwrap().1;
+    assert_eq!(
+        elbow[..5],
+        [
+            "END-POINT 2924 0 500 50 BW",
+            "END-POINT 3000 0 576 50 BW",
+            "CENTRE-POINT 3000 0 500",
+            "SKEY ELBW",
+            "ANGLE 9000"
+        ]
+    );
+    assert!(file.is_ascii() && file.contains("    TAG V-101\r\n    ERECTION-ITEM\r\n"), "{file}");
+}
+
+#[test]
+fn a_slight_bend_has_two_ends() {
+    let file = export(&piping(&[MAIN, ([2000, 0, 0], [3000, 0, -10], 50)]), Format::Pcf, None);
+    let bend = &records(&file).into_iter().find(|it| it.0 == "BEND").unwrap().1;
+    assert_eq!(bend[..2], ["END-POINT 1999.62 0 0 50 BW", "END-POINT 2000.38 0 -0.004 50 BW"]);
+}
+
+#[test]
+fn each_spool_has_a_sheet_and_a_pipe_that_cannot_be_cut_is_named() {
+    let mut layout = skid();
+    assert!(String::from_utf8_lossy(&export_bytes(&layout, Format::Spools, None)).contains("/Count 5"));
+    set(&mut layout, json!({"P5.bore": 81}));
+    for format in [Format::Spools, Format::Pcf] {
+        let exported = loft_exchange::export(&layout, format, None, std::io::sink()).unwrap();
+        assert_eq!(exported.shortfall, Some(Shortfall::Uncut(2, "P4".into())));
+    }
+}

@@ -1,0 +1,251 @@
+//! The cuttings of some pipes, put together: each piece and fitting once, with the welds between them.
+
+use loft_layout::ShapeView;
+use loft_layout::raw::PIPE_KIND;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::{Cutting, Derived, Form, Item};
+use crate::Fittings;
+use crate::space::{Spot, apart};
+use crate::spec::Row;
+
+/// Two pipes may put one port this far apart: each may miss a fitting's middle by a millimetre.
+const SAME_PORT: i64 = 2500;
+
+/// A piece or a fitting.
+pub struct Component<'a> {
+    /// What it is.
+    pub item: Item<'a>,
+    /// The oldest pipe that has it.
+    pub pipe: ShapeView<'a>,
+    /// That pipe's row, if it has a specification.
+    pub row: Option<Row<'a>>,
+    /// Its place among that pipe's stretches.
+    pub stretch: usize,
+    /// What tells it from the others of that pipe, and lasts while the fitting that is drawn before it does.
+    pub(super) mark: String,
+    /// Its middle, or where its legs meet.
+    pub centre: Spot,
+    /// What it takes up along that pipe, which for a piece is its length.
+    pub length: i64,
+    /// Its ends.
+    pub ports: Vec<Port>,
+    /// Its place among the spools, if it is in one.
+    pub spool: Option<usize>,
+}
+
+/// An end of a component.
+#[derive(Clone, Copy)]
+pub struct Port {
+    /// Where it is.
+    pub at: Spot,
+    /// In micrometres.
+    pub bore: i64,
+    /// The place of the weld there.
+    pub weld: Option<usize>,
+    /// The place of the component that it meets, by a weld or otherwise.
+    pub next: Option<usize>,
+}
+
+/// A weld.
+pub struct Weld<'a> {
+    /// The row of its bore.
+    pub row: Row<'a>,
+    /// The components that it joins, each with its port. There is one if the other's pipe cannot be cut.
+    pub sides: Vec<(usize, usize)>,
+    /// Whether it is made on board, and so is between spools.
+    pub is_field: bool,
+}
+
+/// What some pipes are made of, with all that is welded to them.
+#[derive(Default)]
+pub struct Works<'a> {
+    /// By their pipes, oldest first, and then from the start of each.
+    pub components: Vec<Component<'a>>,
+    /// In the same order.
+    pub welds: Vec<Weld<'a>>,
+    /// In the order of their first components.
+    pub spools: Vec<super::Spool>,
+    /// The pipes that cannot be cut, oldest first.
+    pub uncut: Vec<ShapeView<'a>>,
+    places: FxHashMap<Key, usize>,
+}
+
+/// What every pipe that shares something knows it by.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Key {
+    Own(u32, usize),
+    Placed(u32),
+    Derived(u32, Spot, Form),
+}
+
+impl Key {
+    fn of(pipe: ShapeView, stretch: usize, item: &Item) -> Self {
+        match item {
+            Item::Placed(seat, _) if let Some(fitting) = seat.fitting => Self::Placed(fitting.slot()),
+            &Item::Derived(Derived { owner, centre, form, .. }) => Self::Derived(owner, centre, form),
+            _ => Self::Own(pipe.slot(), stretch),
+        }
+    }
+}
+
+impl Component<'_> {
+    /// Its kind in a bill.
+    pub fn kind(&self) -> &str {
+        match &self.item {
+            Item::Piece => PIPE_KIND,
+            Item::Placed(seat, _) => seat.fitting.map_or("fitting", |it| it.kind()),
+            Item::Derived(it) => it.kind(),
+        }
+    }
+
+    /// Its length along the centre lines, between their corners.
+    pub fn centre_line(&self) -> i64 {
+        match self.item {
+            Item::Piece => self.length,
+            _ => self.ports.iter().map(|port| apart(self.centre, port.at)).sum(),
+        }
+    }
+
+    fn port_at(&mut self, at: Spot, bore: i64) -> usize {
+        let is_shared = !matches!(self.item, Item::Piece);
+        let known = self.ports.iter().position(|it| is_shared && apart(it.at, at) <= SAME_PORT);
+        known.unwrap_or_else(|| {
+            self.ports.push(Port { at, bore, weld: None, next: None });
+            self.ports.len() - 1
+        })
+    }
+}
+
+impl<'a> Works<'a> {
+    /// Cuts some pipes, and those that are joined to them as far as a spool could reach.
+    pub fn of(fittings: &Fittings<'a>, pipes: &[ShapeView<'a>]) -> Self {
+        let (mut cuttings, mut next) = (Vec::new(), pipes.to_vec());
+        let mut known = FxHashSet::from_iter(pipes.iter().map(ShapeView::slot));
+        while !next.is_empty() {
+            let more = fittings.for_each(&next, |fittings, pipe| (pipe, fittings.cutting(pipe)));
+            let joined = more.iter().flat_map(|(pipe, it)| {
+                it.iter().flat_map(Cutting::welded_to).filter_map(|slot| pipe.layout().shape_at(slot))
+            });
+            next = joined.filter(|it| it.kind() == PIPE_KIND && known.insert(it.slot())).collect();
+            cuttings.extend(more);
+        }
+        cuttings.sort_by_key(|it| it.0.id());
+        let (mut works, mut spares) = (Self::default(), Vec::new());
+        for (pipe, cutting) in cuttings {
+            match cutting {
+                Some(cutting) => works.add(pipe, &cutting, &mut spares),
+                None => works.uncut.push(pipe),
+            }
+        }
+        works.complete(spares);
+        works.split();
+        works
+    }
+
+    /// The component that is one of a pipe's stretches, if that is a piece.
+    pub fn piece(&self, pipe: ShapeView, stretch: usize) -> Option<&Component<'a>> {
+        self.places.get(&Key::Own(pipe.slot(), stretch)).map(|&at| &self.components[at])
+    }
+
+    /// An end of a fitting that the pipe does not come out of is `spare`: it may be no port, as opposite a tee's branch.
+    fn add(&mut self, pipe: ShapeView<'a>, cutting: &Cutting<'a>, spares: &mut Vec<(usize, Spot, i64)>) {
+        let Cutting { run, row, ref stretches, .. } = *cutting;
+        let bore = if let Some(loft_layout::Value::Number(bore)) = pipe.value("bore") { bore } else { 0 };
+        let (mut after, mut count, mut places) = (None, 0, Vec::new());
+        for (at, stretch) in stretches.iter().enumerate() {
+            let (key, item) = (Key::of(pipe, at, &stretch.item), stretch.item.clone());
+            let span = match &item {
+                Item::Placed(seat, _) if row.is_none() => seat.span.unwrap_or(stretch.span),
+                _ => stretch.span,
+            };
+            let centre =
+                if let Item::Derived(it) = &item { it.centre } else { run.at(span[0].midpoint(span[1])) };
+            match &item {
+                Item::Placed(seat, _) => (after, count) = (Some(seat.name.clone()), 0),
+                Item::Piece => count += 1,
+                Item::Derived(_) => {}
+            }
+            let mark = match (&item, &after) {
+                (Item::Piece, Some(fitting)) if count == 1 => fitting.to_string(),
+                (Item::Piece, Some(fitting)) => format!("{fitting}.{count}"),
+                (Item::Piece, None) => count.to_string(),
+                _ => format!("0.{at}"),
+            };
+            let place = *self.places.entry(key).or_insert_with(|| match item {
+                Item::Derived(Derived { form: Form::Weld, row, .. }) => {
+                    self.welds.push(Weld { row, sides: Vec::new(), is_field: false });
+                    self.welds.len() - 1
+                }
+                item => {
+                    let (length, ports) = (span[1] - span[0], Vec::new());
+                    self.components.push(Component {
+                        item,
+                        pipe,
+                        row,
+                        stretch: at,
+                        mark,
+                        centre,
+                        length,
+                        ports,
+                        spool: None,
+                    });
+                    self.components.len() - 1
+                }
+            });
+            places.push((place, span));
+        }
+        for (at, (stretch, &(place, span))) in stretches.iter().zip(&places).enumerate() {
+            if let Item::Derived(Derived { form: Form::Weld, is_field, .. }) = stretch.item {
+                self.welds[place].is_field |= is_field;
+                continue;
+            }
+            for (beside, spot) in [at.checked_sub(1), Some(at + 1)].into_iter().zip(span.map(|it| run.at(it)))
+            {
+                let beside = beside.and_then(|it| Some((&stretches.get(it)?.item, places[it].0)));
+                match beside {
+                    Some((item, weld)) if item.is_weld() => {
+                        // No other pipe has this port, though the two of a slight bend are close.
+                        let (ports, bore) = (&mut self.components[place].ports, self.welds[weld].row.bore);
+                        self.welds[weld].sides.push((place, ports.len()));
+                        ports.push(Port { at: spot, bore, weld: Some(weld), next: None });
+                    }
+                    None if !matches!(stretch.item, Item::Piece) => spares.push((place, spot, bore)),
+                    _ => {
+                        let port = self.components[place].port_at(spot, bore);
+                        self.components[place].ports[port].next = beside.map(|it| it.1);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Gives each fitting as many ports as it has, and tells each port what is across its weld.
+    fn complete(&mut self, spares: Vec<(usize, Spot, i64)>) {
+        for (place, spot, bore) in spares {
+            let component = &mut self.components[place];
+            let wanted = if component.kind() == "tee" { 3 } else { 2 };
+            if component.ports.len() < wanted && apart(component.centre, spot) > SAME_PORT {
+                component.port_at(spot, bore);
+            }
+        }
+        for weld in &self.welds {
+            if let [one, other] = weld.sides[..] {
+                self.components[one.0].ports[one.1].next = Some(other.0);
+                self.components[other.0].ports[other.1].next = Some(one.0);
+            }
+        }
+    }
+}
+
+impl Cutting<'_> {
+    /// The slots of the shapes that a weld could lead to.
+    fn welded_to(&self) -> impl Iterator<Item = u32> {
+        let seats = self.stretches.iter().filter_map(|it| match &it.item {
+            Item::Placed(seat, Some(_)) => Some(seat),
+            _ => None,
+        });
+        let beyond = seats.flat_map(|seat| seat.berths.iter().map(|it| it.0));
+        self.inputs.iter().chain(&self.sequels).copied().chain(beyond)
+    }
+}
