@@ -41,6 +41,22 @@ Comparing the release with the present layout would blame the site for all that 
 So the arbiter reads the absent site's batches from the log, applies them to the release as any copy would, and lists what differs both there and in the settled layout.
 That missed a shape which the returning site had moved by a tie that was removed later, since the removal's keep holds it. So the settled keeps are taken too. A correction that has another cause can thus add a shape to the list, if it has changed anyway.
 
+## Figures
+
+The development build on 32 cores that others kept at a load of 140 to 320, so these say only that the time does not grow with the cut. They are single runs, on the full ship, with three sites of one server at 3,000 edits a second.
+
+| seconds | no cut, no edits | 1 to 3 minutes into a cut | 8 to 10 minutes in |
+|---|--:|--:|--:|
+| `bom` | 19 | 20 | 18 |
+| `export` | 7 | 13 | 18 |
+| `problems` | 3 | 9 | 9 |
+| `backup create` | | 22 | 7 |
+| `release create` | 19 | refused after 69 | 58 |
+
+Both releases in the cut were of a part, among drags that kept making problems, which a release waits for. A server with an interim held about 0.4 GB more than the one that was cut off. After the heal all 1.6 million edits had one digest.
+With six sites of three and a small layout, a release took 2.5 s, and papers 1.2 to 2.4. A command named the absent site after 1.1 s. An hour's cut, and an idle machine, were not tried.
+
 ## What the simulator found
 
 Of the first 400 seeds, seven failed, all in the checker: it had never seen a layout in the middle of an import, and left out hidden checks.
+Packing the log then failed one seed in 200, whose limit on the index went by the size of the files. It now goes by the log as it was written, which it limits too.
