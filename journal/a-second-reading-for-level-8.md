@@ -38,13 +38,13 @@ Imported piping was changed through the client, the commands and Chromium. A cro
 
 It was silent in four ways. In the first two, a tie is made again on a pipe that has changed, and the rank is recorded afresh from where things then stand.
 
-| how | now |
+| how | at the time |
 |---|---|
 | Delete a valve, a colleague moves its pipe's end, Undo | The editor states the rank before it deletes, as it renews a seat. A deletion by a script, or with the pipe, is a known issue |
 | A script ties a valve in a branch, and the live pipe is stretched | A known issue. The same edit made offline is listed |
 | A branch with no mount slides onto its pipe, and is passed before a server looks | A known issue |
 | A valve that is declared open is cut into a pipe, and follows a tank | A known issue. Cuts go by where things are, and ranks by ties |
 
-One rule would end the first two: a rank travels with whatever makes a tie again, be it a deleted shape's pieces or a branch's step. That needs a spelling for it in requests.
+One rule would end the first two: a rank travels with whatever makes a tie again, be it a deleted shape's pieces or a branch's step. That needs a spelling for it in requests. All four have [since been closed](recording-the-order.md#ties-that-are-made-again-or-not-at-all).
 
 No wrong cut was seen. Functions, repeats with their tags, and the restore of a lost emptying through the client, the command, the API and the browser did as the manual says.

@@ -28,7 +28,21 @@ The write is made where every request becomes an edit, so it holds for the edito
 - Below level 8 nothing is recorded, since 0.5.0 would show the number. The arbiter's server goes through the layout when the level is raised, and then keeps looking at 1,024 shapes every 5 s, for what an old program tied offline.
 - The record was first part of the digest, like every other write. The test of what 0.5.0 stored then failed, rightly: its digest changed a second after the raise. So the digest leaves it out. The price is that two copies which differ in nothing else are not found to differ, which takes a fork.
 
-A fitting that a script deletes and brings back is recorded where it lands, as a new one is.
+## Ties that are made again, or not at all
+
+At first, whatever was tied again was recorded where it landed. [A trial](a-second-reading-for-level-8.md#the-recorded-order-on-real-servers) showed that to be a wrong guess, in four ways. Now a request can give a recorded rank, and the ties of its batch leave that alone.
+
+| case | chosen | not chosen |
+|---|---|---|
+| a shape comes back | its piece holds the rank. Undo, the inbox, taking back and releases all make shapes from pieces in one place | The editor stated the rank before deleting, which missed scripts and pipes that went too. A new field in a piece would change how every grave is stored, so its request is a batch of two. A hidden value in the creation would have to be filtered by every reader |
+| a branch is published | a step holds the ranks that a rehearsal of its edit wrote, and so do shelved edits | A new kind of part could not be read at level 7. The view's own ranks will not do, since it lays an edit in parts, and so ranks a turned pipe afresh |
+| an end slides onto a pipe | it is ranked when it is tied in line, and counts once it is on the pipe | Recording at the slide would make every move look at pipes. Counting it while it is off would list pipes that are only aligned |
+| a fitting has no tie | a problem, if it is declared open, has a neighbour, and either is tied to anything | It comes into its pipe by a plain move, so no edit can record that, and a server's pass would leave a gap |
+
+A pipe that comes back by itself leaves its guests their ranks.
+The price of the third: an end that a script slides in past other guests is listed, as one with a mount is. In the editor, the one that is dragged is ranked where it lands.
+The price of the fourth: a generated ship with fewer constraints than usual leaves such ties out, and now lists them. One with the usual number lists none.
+The JSON of a `restore` spells the rank, as it does an origin, since a script may send that as it is.
 
 ## A pipe that is turned round
 

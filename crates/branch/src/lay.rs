@@ -6,8 +6,9 @@ use loft_authoring::{Fit, Refitter};
 use loft_difference::{Doubt, Question, Trial, attribute_of, frozen_with, in_words, removal_of};
 use loft_layout::{Hold, Id, Layout, Piece, Request, Value, Writer, attribute_name};
 
+use crate::ranks::Ranking;
 use crate::seen::Stamp;
-use crate::step::{Part, Write, find, line_of, lines_of};
+use crate::step::{Part, Step, Write, find, line_of, lines_of};
 
 /// A view's edits are dated this far ahead, so that they outrank the live edits which it merges later.
 pub(crate) const AHEAD_US: u64 = 3 << 50;
@@ -26,6 +27,22 @@ pub(crate) struct Notes {
     pub renamed: Vec<(Piece, String)>,
     /// The ties that were to be removed, and were gone.
     pub gone: Vec<Piece>,
+}
+
+pub(crate) fn lay_step(trial: &mut Trial, stamp: Stamp, step: &Step, notes: &mut Notes) {
+    let mut rankings = &step.rankings[..];
+    for (count, part) in (1..).zip(&step.parts) {
+        lay(trial, stamp, part, notes);
+        let due;
+        (due, rankings) =
+            rankings.split_at(rankings.partition_point(|it| it.after.min(step.parts.len()) <= count));
+        lay_rankings(trial, due);
+    }
+}
+
+/// They take the writer and the time of the part before.
+pub(crate) fn lay_rankings(trial: &mut Trial, rankings: &[Ranking]) {
+    trial.make(&Vec::from_iter(rankings.iter().filter_map(|it| it.request(&trial.layout))));
 }
 
 pub(crate) fn lay(trial: &mut Trial, Stamp { time_us, writer }: Stamp, part: &Part, notes: &mut Notes) {

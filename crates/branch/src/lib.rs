@@ -16,6 +16,7 @@ mod note;
 mod outset;
 mod pins;
 mod posts;
+mod ranks;
 mod reader;
 mod seen;
 mod shelve;

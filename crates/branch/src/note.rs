@@ -49,6 +49,7 @@ impl<'a> Asked<'a> {
             | Request::Loosen
             | Request::Verbatim
             | Request::RecordOrder { .. }
+            | Request::Rank { .. }
             | Request::Incidental
             | Request::Close { .. } => {}
             _ => {

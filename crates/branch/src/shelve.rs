@@ -16,6 +16,7 @@ use crate::lay::MAX_TIME_US;
 use crate::outset::Outset;
 use crate::pins::Pins;
 use crate::posts::stamp_in;
+use crate::ranks::{Ranking, ranks_in};
 use crate::seen::Stamp;
 use crate::step::{Part, Shape, Step, Write, find, print_as_seen};
 
@@ -247,6 +248,11 @@ impl Shelf<'_> {
                     Part::Create(Vec::from_iter(Piece::new(request, |_| {
                         Some(Handle::first(self.shape(id).1))
                     })))
+                }
+                Op::Write { shape, field, value } if let Some(ranks) = ranks_in(field, value) => {
+                    let shape = shape_of(shape);
+                    self.step.rankings.push(Ranking { after: usize::MAX, shape, ranks });
+                    continue;
                 }
                 Op::Write { shape, .. }
                     if self.pins.as_ref().is_some_and(|it| it.is_frozen(shape.resolve(edit.priority()))) =>

@@ -8,7 +8,7 @@ use loft_difference::Trial;
 use loft_layout::{Field, Id, Layout, Piece};
 use rustc_hash::FxHashSet;
 
-use crate::lay::{Notes, lay};
+use crate::lay::{Notes, lay_step};
 use crate::mishap::{Mishap, What, Work};
 use crate::posts::stamp_in;
 use crate::reader::Reader;
@@ -48,7 +48,7 @@ impl Stack {
         let work = unseen.iter().flat_map(|&at| Work::of(&self.steps[at]).map(move |it| (at, it)));
         let exposed = self.where_showing(true, work);
         let (stamp, mut notes) = (Stamp { time_us: step.time_us, ..stamp_in(&step.name) }, Notes::default());
-        step.parts.iter().for_each(|part| lay(&mut self.trial, stamp, part, &mut notes));
+        lay_step(&mut self.trial, stamp, &step, &mut notes);
         let mishap = |(piece, to)| Mishap { step: step.name.clone(), what: What::Renamed { piece, to } };
         self.others.extend(notes.renamed.into_iter().map(mishap));
         self.gone.extend(notes.gone);

@@ -13,6 +13,7 @@ use loft_layout::{
 use serde::{Deserialize, Serialize};
 
 use crate::outset::Outset;
+use crate::ranks::Ranking;
 use crate::reader::{MAX_STEP_BYTES, Size};
 use crate::seen::Seen;
 
@@ -36,6 +37,9 @@ pub(crate) struct Step {
     /// Those of shelved edits. Only publishing makes them, after all else.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub freezes: Vec<(Sign, Vec<Shape>)>,
+    /// In order. They are no part, so that a program at level 7 can read the step.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub rankings: Vec<Ranking>,
 }
 
 /// A run of requests of one kind.

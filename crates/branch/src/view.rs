@@ -6,15 +6,16 @@ use loft_layout::{
 };
 use rustc_hash::FxHashMap;
 
-use crate::lay::{AHEAD_US, Notes, lay, writer_in_views};
-use crate::note::{Asked, check_unfrozen, part_for, pulled, terms_of};
+use crate::lay::{AHEAD_US, Notes, lay, lay_rankings, lay_step, writer_in_views};
+use crate::note::{Asked, Kind, check_unfrozen, part_for, pulled, terms_of};
 use crate::outset::Outset;
 use crate::posts::stamp_in;
+use crate::ranks::{Ranking, ranks_after};
 use crate::reader::Reader;
 use crate::seen::Stamp;
 use crate::sighted::Sighted;
 use crate::stack::Stack;
-use crate::step::{Part, Step};
+use crate::step::{Part, Shape, Step};
 use crate::undo::cancels;
 use crate::{Branch, Identity, Mishap};
 
@@ -138,9 +139,7 @@ impl View {
         let steps = self.branch(live).steps().map(|post| reader.read(post, known.remove(post.name)));
         let mut stack = Stack::on(live, steps);
         if let Some((step, _)) = &self.open {
-            step.parts
-                .iter()
-                .for_each(|part| lay(&mut stack.trial, self.stamp(step), part, &mut Notes::default()));
+            lay_step(&mut stack.trial, self.stamp(step), step, &mut Notes::default());
         }
         self.show(stack);
     }
@@ -162,12 +161,16 @@ impl View {
         let (mut asked, writer) = (Asked::default(), self.writer());
         asked.add(request)?;
         let spelled;
-        if loft_authoring::may_imply_more(self.layout(), request) {
-            (spelled, asked) = (self.stack.trial.layout.spell_out(writer, request)?, Asked::default());
+        let shown = &mut self.stack.trial.layout;
+        let rehearsed = if loft_authoring::may_imply_more(shown, request) {
+            (spelled, asked) = (shown.spell_out(writer, request)?, Asked::default());
             asked.add(&spelled)?;
+            let only_writes = asked.runs.iter().all(|it| it.0 == Kind::Write);
+            (!only_writes).then(|| shown.rehearse(writer, 0, request)).transpose()?
         } else {
-            self.stack.trial.layout.rehearse(writer, 0, request)?;
-        }
+            Some(shown.rehearse(writer, 0, request)?)
+        };
+        let ranks = rehearsed.map_or_else(Vec::new, |it| ranks_after(shown, &asked, &it.edit));
         asked.runs.iter().flat_map(|it| &it.1).try_for_each(|it| check_unfrozen(self.layout(), it))?;
         let live = Sighted { layout: live, sight };
         let mut step = self.take_open_step(live, now_us);
@@ -184,6 +187,12 @@ impl View {
             self.add(&mut step, part);
             pulled(self.layout(), terms).into_iter().for_each(|part| self.add(&mut step, part));
         }
+        let (known, after) = (step.rankings.len(), step.parts.len());
+        step.rankings.extend(ranks.into_iter().filter_map(|(name, ranks)| {
+            Some(Ranking { after, shape: Shape::of(self.layout().shape(&name)?), ranks })
+        }));
+        lay_rankings(&mut self.stack.trial, &step.rankings[known..]);
+        self.forget_requests();
         self.open = Some((step, asked.gesture));
         Ok(())
     }

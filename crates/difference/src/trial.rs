@@ -34,8 +34,10 @@ impl Trial {
 
     /// Makes those of some requests that are not refused.
     pub fn make(&mut self, requests: &[Request]) {
-        // A shape takes its origin in the edit that makes it.
-        self.make_parts(&Vec::from_iter(requests.chunk_by(|_, next| matches!(next, Request::Origin { .. }))));
+        // A shape takes its origin and its ranks in the edit that makes it.
+        self.make_parts(&Vec::from_iter(
+            requests.chunk_by(|_, next| matches!(next, Request::Origin { .. } | Request::Rank { .. })),
+        ));
     }
 
     /// Makes all of some requests, or none.

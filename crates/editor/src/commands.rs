@@ -197,9 +197,7 @@ impl Editor {
     }
 
     pub(crate) fn delete_marked(&mut self, host: &mut impl Host, mark: u32) -> bool {
-        let shapes = self.selection.marked(host.layout(), mark);
-        let (leaving, slots) = (tied_outside(&shapes), shapes.iter().map(|it| it.slot()).collect());
-        self.state_ranks_for_good(host, &slots);
+        let leaving = tied_outside(&self.selection.marked(host.layout(), mark));
         self.renew_seats_for_good(host, &leaving);
         let shapes = self.selection.marked(host.layout(), mark);
         let requests = Vec::from_iter(in_deleting_order(shapes));

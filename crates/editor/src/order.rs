@@ -56,6 +56,8 @@ pub struct Lineups {
     pipes: BTreeMap<Id, (Vec<Place>, bool)>,
     /// The shapes that the gesture ties. A rank that one has may be from another pipe.
     tied: BTreeSet<Id>,
+    /// Pipes, each with a shape that could slide onto it.
+    expected: BTreeSet<[Id; 2]>,
 }
 
 fn is_pipe(shape: &ShapeView) -> bool {
@@ -64,8 +66,10 @@ fn is_pipe(shape: &ShapeView) -> bool {
 
 impl Lineups {
     fn add(&mut self, pipe: ShapeView, least_guests: usize) {
-        let guests = pipe.guests();
+        let mut guests = pipe.guests_to_rank();
         if guests.len() >= least_guests {
+            let expected = guests.extract_if(.., |it| it.is_expected);
+            self.expected.extend(expected.map(|it| [pipe.id(), it.end.shape().id()]));
             self.pipes
                 .insert(pipe.id(), (guests.iter().map(Place::of).collect(), out_of_order(&guests).is_none()));
         }
@@ -120,9 +124,10 @@ impl Lineups {
     fn writes(&self, layout: &Layout, handled: Option<Id>) -> [Vec<(String, Value)>; 2] {
         let (mut first, mut changed) = (Vec::new(), Vec::new());
         for (&pipe, (before, was_in_order)) in &self.pipes {
+            let arrival = handled.filter(|&it| self.expected.contains(&[pipe, it]));
             let is_settled = before.iter().all(|it| it.rank.is_some() && Some(it.guest.0) != handled)
                 && before.is_sorted_by(Place::precedes);
-            if is_settled && !self.tied.contains(&pipe) {
+            if is_settled && arrival.is_none() && !self.tied.contains(&pipe) {
                 continue;
             }
             let guests = layout.shape_with(pipe).map(ShapePiping::guests).unwrap_or_default();
@@ -143,7 +148,9 @@ impl Lineups {
                 place.rank = match then.get(&place.guest) {
                     Some(then) if !guest.is_stated || place.rank == stored[&place.guest] => then.rank,
                     Some(_) => place.rank,
-                    None => place.rank.filter(|_| !self.tied.contains(&place.guest.0)),
+                    None => place
+                        .rank
+                        .filter(|_| !self.tied.contains(&place.guest.0) && Some(place.guest.0) != arrival),
                 };
             }
             let unchanged = now.clone();
@@ -182,22 +189,6 @@ impl Editor {
         }
         if !values.is_empty() {
             self.attempt(host, &Request::Set { values });
-        }
-    }
-
-    /// States the ranks of guests that are about to be deleted without their pipes, since a recorded one would not come back with them.
-    pub(crate) fn state_ranks_for_good(&mut self, host: &mut impl Host, leaving: &BTreeSet<u32>) {
-        let layout = host.layout();
-        let piping =
-            leaving.iter().filter_map(|&it| layout.shape_at(it)).filter(|it| it.ends().next().is_some());
-        let mut staying = BTreeSet::new();
-        piping.for_each(|shape| staying.extend(shape.tied_slots().filter(|it| !leaving.contains(it))));
-        let lineups = staying.into_iter().filter_map(|it| layout.shape_at(it)).map(ShapePiping::guests);
-        let guests = lineups.filter(|it| it.len() > 1).flatten();
-        let due = guests.filter(|it| leaving.contains(&it.end.shape().slot()));
-        let values = Vec::from_iter(due.filter_map(|it| ranking(&it, it.rank?)));
-        if !values.is_empty() {
-            self.edit_for_good(host, &Request::Set { values });
         }
     }
 

@@ -11,6 +11,8 @@ use crate::{FormatError, Object, ObjectWriter};
 /// How deep batches may nest.
 pub const MAX_BATCH_DEPTH: usize = 16;
 
+const RANKED_PARTS: [&str; 3] = ["start", "end", "sits"];
+
 /// Drops `id`, `at` and `client`, which belong to the request or script line that carries an edit.
 pub fn pass_over_envelope(object: &mut Object) {
     for name in ["id", "at", "client"] {
@@ -50,6 +52,10 @@ fn read_nested(mut object: Object, depth: usize) -> Result<Request, FormatError>
             origin: parse_identity(&object.require("origin", Object::take_str)?)
                 .ok_or_else(|| FormatError::new("\"origin\" must be a shape's origin, as Loft gave it"))?,
         },
+        "rank" => {
+            let [start, end, sits] = RANKED_PARTS.map(|part| object.take_thousandths(part));
+            Request::Rank { shape: object.require("shape", Object::take_str)?, ranks: [start?, end?, sits?] }
+        }
         "freeze" => Request::Freeze {
             sign: read_sign(&mut object)?,
             shapes: object.require("shapes", Object::take_strs)?,
@@ -249,6 +255,12 @@ pub fn edit_json(request: &Request) -> String {
         Request::Delete { shape } => op("delete").field("shape", shape),
         Request::Origin { shape, origin } => {
             op("origin").field("shape", shape).field("origin", &format!("{origin:?}"))
+        }
+        Request::Rank { shape, ranks } => {
+            let given = RANKED_PARTS.into_iter().zip(ranks).filter_map(|(part, rank)| Some((part, (*rank)?)));
+            given.fold(op("rank").field("shape", shape), |it, (part, rank)| {
+                it.value(part, &Value::Number(rank))
+            })
         }
         Request::Import(_) => op("import"),
         Request::Freeze { sign, shapes } => {

@@ -132,6 +132,11 @@ impl Field {
         matches!(self, Self::Number(name) if name.starts_with('\0') && RECORDED_RANKS.contains(&&**name))
     }
 
+    /// Which of those it is.
+    pub fn recorded_rank_index(&self) -> Option<usize> {
+        RECORDED_RANKS.iter().position(|&it| matches!(self, Self::Number(name) if **name == *it))
+    }
+
     /// Whether it is none of the standard ones.
     #[inline]
     pub fn is_further(&self) -> bool {

@@ -104,7 +104,7 @@ pub use posts::{Board, COMMENTS, MAX_POST_BYTES, Post, PostView, commenter};
 pub use readings::Reading;
 pub use registry::{identity_in, parse_identity};
 pub use replacements::{Premise, Proviso, Replacements, Reserve, VoidRemoval};
-pub use request::{Placed, Reason, Refusal, Request};
+pub use request::{Placed, Ranks, Reason, Refusal, Request};
 pub use ruling::{
     Belated, Correction, MAX_NAMED, REJECTIONS_KEPT_US, Rejection, Ruling, Subject, Verdict, VerdictState,
     Verdicts, decode_extended,

@@ -3,13 +3,14 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AttributeView, CheckView, ConstraintView, Handle, Id, Key, Request, ShapeView, Value, attribute_name,
-    attributes_in, rename_shapes, split_attribute,
+    AttributeView, CheckView, ConstraintView, Handle, Id, Key, Ranks, Request, ShapeView, Value,
+    attribute_name, attributes_in, rename_shapes, split_attribute,
 };
 
 /// A creation, a write, a definition or a check, with the shapes that its ids meant when it was noted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Piece {
+    /// A creation that has recorded ranks is a batch of the two, so that a piece without any is stored as it always was.
     request: Request,
     /// In order of id.
     shapes: Vec<(String, Handle)>,
@@ -74,7 +75,25 @@ impl Piece {
 
     /// What it does, with the ids of its own time.
     pub fn request(&self) -> &Request {
-        &self.request
+        match &self.request {
+            Request::Batch(items) if let [creation, _] = &items[..] => creation,
+            request => request,
+        }
+    }
+
+    /// The recorded ranks that its shape comes back with, if it has any.
+    pub fn ranks(&self) -> Option<Ranks> {
+        match &self.request {
+            Request::Batch(items) if let [_, Request::Rank { ranks, .. }] = &items[..] => Some(*ranks),
+            _ => None,
+        }
+    }
+
+    /// The same creation, with those.
+    pub fn with_ranks(self, ranks: Option<Ranks>) -> Self {
+        let (Request::Create { shape, .. }, Some(ranks)) = (&self.request, ranks) else { return self };
+        let rank = Request::Rank { shape: shape.clone(), ranks };
+        Self { request: Request::Batch(vec![self.request, rank]), ..self }
     }
 
     /// Those ids, each with the shape that it meant.
@@ -89,7 +108,7 @@ impl Piece {
 
     /// Its request, with the ids that `rename` gives for each old id and the shape that it meant.
     pub fn restated(&self, rename: impl Fn(&str, Handle) -> String) -> Request {
-        self.request.with_shapes(|name| match self.shapes.binary_search_by_key(&name, |it| &it.0) {
+        self.request().with_shapes(|name| match self.shapes.binary_search_by_key(&name, |it| &it.0) {
             Ok(at) => rename(name, self.shapes[at].1),
             Err(_) => name.into(),
         })
@@ -102,7 +121,9 @@ impl Request {
         let text = |text: &String| rename_shapes(text, |id| Some(rename(id))).unwrap_or_else(|| text.clone());
         let mut request = self.clone();
         match &mut request {
-            Self::Create { shape, .. } | Self::Origin { shape, .. } => *shape = rename(shape),
+            Self::Create { shape, .. } | Self::Origin { shape, .. } | Self::Rank { shape, .. } => {
+                *shape = rename(shape)
+            }
             Self::Set { values } => values.iter_mut().for_each(|(name, _)| *name = text(name)),
             Self::Define { eq, adjust, computes, .. } | Self::Restate { eq, adjust, computes, .. } => {
                 adjust.iter_mut().flatten().chain(computes).chain([eq]).for_each(|it| *it = text(it))
@@ -131,7 +152,18 @@ fn meaning(shape: ShapeView) -> (String, Handle) {
 impl ShapeView<'_> {
     /// What would make it again as it is now.
     pub fn piece(&self) -> Piece {
-        Piece::of(self.request(), vec![meaning(*self)])
+        Piece::of(self.request(), vec![meaning(*self)]).with_ranks(self.recorded_ranks())
+    }
+
+    /// Its [recorded ranks](crate::raw::RECORDED_RANKS), if it has any.
+    pub fn recorded_ranks(&self) -> Option<Ranks> {
+        let (raw, mut ranks) = (self.layout().raw(), Ranks::default());
+        for (field, attr) in raw.further_attrs(self.slot()) {
+            if let Some(at) = field.recorded_rank_index() {
+                ranks[at] = Some(raw.solver().value(attr)).filter(|&rank| loft_solver::in_range(rank));
+            }
+        }
+        (ranks != Ranks::default()).then_some(ranks)
     }
 
     /// That, and then its constraints and checks. Where a constraint may move it, it is the follower.

@@ -66,7 +66,12 @@ pub enum Request {
     Restate { constraint: String, eq: String, adjust: Option<Vec<String>>, computes: Option<String> },
     /// Says that the rest of its batch lists all that it does to restated equations and bounds, so that nothing is added.
     Verbatim,
+    /// Gives a shape ranks that were recorded earlier, and which its batch's ties then leave alone. Below level 8 it does nothing.
+    Rank { shape: String, ranks: Ranks },
 }
+
+/// A shape's [recorded ranks](crate::raw::RECORDED_RANKS), in that order.
+pub type Ranks = [Option<i64>; 3];
 
 impl Request {
     /// The same with a [loosening](Self::Loosen), if it may call for one.

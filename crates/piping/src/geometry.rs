@@ -90,6 +90,11 @@ impl Line {
         [dot, cross].map(|product| (product(self.run(), away) / length) as i64)
     }
 
+    /// How far a point is to one side of it, if it had no ends.
+    pub(crate) fn offset_of(self, point: Point) -> i64 {
+        self.place(point)[1].abs()
+    }
+
     /// How far the place abreast of a point is from its start.
     pub fn along(self, point: Point) -> i64 {
         self.along_to_middle([point; 2])
@@ -215,7 +220,7 @@ impl Body {
 
     /// How far its middle is to one side of a line.
     pub fn offset_from(self, line: Line) -> i64 {
-        line.place(self.middle())[1].abs()
+        line.offset_of(self.middle())
     }
 
     /// Whether a line leads away from its middle all the way.

@@ -167,6 +167,9 @@ pub trait ShapePiping<'a> {
     /// The fittings and branches along a pipe, from its start on.
     fn guests(self) -> Vec<Guest<'a>>;
 
+    /// The same with those that are [expected](Guest::is_expected).
+    fn guests_to_rank(self) -> Vec<Guest<'a>>;
+
     /// A pipe's centre line in space, unless one of its numbers is an error.
     fn run(&self) -> Option<Run>;
 
@@ -232,7 +235,11 @@ impl<'a> ShapePiping<'a> for ShapeView<'a> {
     }
 
     fn guests(self) -> Vec<Guest<'a>> {
-        Plant::of(self.layout()).guests(self.slot(), false)
+        Plant::of(self.layout()).guests(self.slot(), order::Wanted::All)
+    }
+
+    fn guests_to_rank(self) -> Vec<Guest<'a>> {
+        Plant::of(self.layout()).guests(self.slot(), order::Wanted::AlsoExpected)
     }
 
     fn run(&self) -> Option<Run> {

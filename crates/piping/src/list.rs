@@ -145,7 +145,11 @@ impl Plant<'_> {
         found.extend(self.unread_offset(shape).filter(is_new));
         self.find_overlaps(index, shape, found);
         found.extend(self.passages(shape));
-        found.extend(self.disorder(shape).or_else(|| self.missed_turn(shape)));
+        found.extend(
+            self.disorder(shape)
+                .or_else(|| self.missed_turn(shape))
+                .or_else(|| self.unwatched_place(index, shape)),
+        );
         self.find_shop_problems(index, shape, found);
     }
 }

@@ -11,9 +11,9 @@ use loft_layout::raw::{PIPE_KIND, RECORDED_RANKS};
 use loft_layout::{Field, MAX_LENGTH};
 use loft_solver::in_range;
 
-use crate::geometry::{ROUNDING, distance};
+use crate::geometry::{Line, ROUNDING, distance};
 use crate::joints::Part;
-use crate::{EndView, Plant, Problem, ProblemKind, RANKS, Remedy};
+use crate::{EndView, Nearby, Plant, Problem, ProblemKind, RANKS, Remedy};
 
 static RECORDS: LazyLock<[Field; 3]> = LazyLock::new(|| RECORDED_RANKS.map(|it| Field::Number(it.into())));
 
@@ -28,6 +28,16 @@ pub struct Guest<'a> {
     pub rank: Option<i64>,
     /// Whether that is [stated](RANKS), and not only recorded.
     pub is_stated: bool,
+    /// Whether it is no guest yet, but an end that would be one if it slid along the pipe's line.
+    pub is_expected: bool,
+}
+
+/// Which of a pipe's guests are wanted.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Wanted {
+    Ranked,
+    All,
+    AlsoExpected,
 }
 
 impl Guest<'_> {
@@ -83,9 +93,12 @@ impl<'a> Plant<'a> {
         stated.and_then(|it| Some((number(it.1)?, true))).or_else(recorded)
     }
 
+    fn axes_held(self, part: Part, pipe: u32) -> usize {
+        (0..2).filter(|&axis| self.holds_on(part, pipe, axis)).count()
+    }
+
     /// One that was put on a pipe stays its guest while it is off it, so that it comes back to its place in the order.
-    fn is_guest(self, part: Part, pipe: u32) -> bool {
-        let held = (0..2).filter(|&axis| self.holds_on(part, pipe, axis)).count();
+    fn is_guest(self, part: Part, pipe: u32, held: usize) -> bool {
         // Where two ends meet, the tie between them does not say which pipe is the branch.
         let is_at_an_end = || {
             let is_at = |end| self.spot(part).is_some_and(|at| distance(at, end) <= ROUNDING);
@@ -96,17 +109,32 @@ impl<'a> Plant<'a> {
                 || self.is_on(part, pipe) && !is_at_an_end())
     }
 
-    /// A pipe's guests from its start on, or only those that have ranks.
-    pub(crate) fn guests(self, pipe: u32, only_ranked: bool) -> Vec<Guest<'a>> {
+    /// An end has one rank, which belongs to the pipe that it is a guest of, if there is one.
+    fn is_expected(self, part: Part, line: Line, held: usize) -> bool {
+        let is_elsewhere = |other| {
+            self.raw().kind(other) == PIPE_KIND && self.is_guest(part, other, self.axes_held(part, other))
+        };
+        part.is_end()
+            && held == 1
+            && self.spot(part).is_some_and(|at| line.offset_of(at) <= ROUNDING)
+            && !self.tied_to(part).any(is_elsewhere)
+    }
+
+    /// From the pipe's start on.
+    pub(crate) fn guests(self, pipe: u32, wanted: Wanted) -> Vec<Guest<'a>> {
         let Some(line) = (self.raw().kind(pipe) == PIPE_KIND).then(|| self.line(pipe)).flatten() else {
             return Vec::new();
         };
         let shapes = self.tied_to_pipe(pipe);
         let guest = |part| {
             let (rank, is_stated) = self.rank_of(part).unzip();
-            ((rank.is_some() || !only_ranked) && self.is_guest(part, pipe)).then_some(())?;
+            (rank.is_some() || wanted != Wanted::Ranked).then_some(())?;
+            let held = self.axes_held(part, pipe);
+            let is_expected = !self.is_guest(part, pipe, held);
+            (!is_expected || wanted == Wanted::AlsoExpected && self.is_expected(part, line, held))
+                .then_some(())?;
             let (end, along) = (EndView { plant: self, part }, line.along(self.spot(part)?));
-            Some(Guest { end, along, rank, is_stated: is_stated == Some(true) })
+            Some(Guest { end, along, rank, is_stated: is_stated == Some(true), is_expected })
         };
         let mut guests =
             Vec::from_iter(shapes.into_iter().flat_map(|it| self.parts_of(it)).filter_map(guest));
@@ -115,11 +143,34 @@ impl<'a> Plant<'a> {
     }
 
     pub(crate) fn disorder(self, pipe: u32) -> Option<Problem> {
-        let [one, other] = out_of_order(&self.guests(pipe, true))?.map(|it| it.end.part);
+        let [one, other] = out_of_order(&self.guests(pipe, Wanted::Ranked))?.map(|it| it.end.part);
         let shapes = [pipe, one.shape, other.shape];
         let [own, first, second] = shapes.map(|shape| self.raw().shape_name(shape));
         let message = format!("{first} and {second} have changed places on {own}");
         let problem = self.between(ProblemKind::Order, &shapes, self.spot(one), message);
         Some(Problem { remedy: Some(Remedy::Rank), ..problem })
+    }
+
+    /// No edit says when a fitting came into a pipe that it is not tied to, so it has no rank. That matters once it has a
+    /// neighbour there, and a constraint could move either. One that is not declared open is listed as loose.
+    pub(crate) fn unwatched_place(self, index: &dyn Nearby, fitting: u32) -> Option<Problem> {
+        let part = self.parts_of(fitting).find(|it| !it.is_end())?;
+        EndView { plant: self, part }.is_declared().then_some(())?;
+        let is_led = |part| self.tied_to(part).next().is_some();
+        self.berths(index, fitting).into_iter().find_map(|(pipe, berth)| {
+            let is_cut_in = self.is_shortened_by(pipe, berth?.span);
+            (is_cut_in && !self.tied_to(part).any(|it| it == pipe)).then_some(())?;
+            let seats = self.seats(index, pipe).into_iter();
+            let seats = seats.filter(|it| it.span.is_some_and(|span| self.is_shortened_by(pipe, span)));
+            let others = seats.filter_map(|it| Some(Part::fitting(it.fitting?.slot())));
+            let mut others = others.chain(self.guests(pipe, Wanted::All).into_iter().map(|it| it.end.part));
+            let other = others.find(|&it| it != part && (is_led(it) || is_led(part)))?;
+            let shapes = [fitting, pipe, other.shape];
+            let [own, pipe, other] = shapes.map(|shape| self.raw().shape_name(shape));
+            let message = format!(
+                "{own} is cut into {pipe} with no tie, so it could pass {other} unnoticed: tie it to {pipe}"
+            );
+            Some(self.between(ProblemKind::Order, &shapes, self.spot(part), message))
+        })
     }
 }

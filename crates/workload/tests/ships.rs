@@ -23,6 +23,14 @@ fn problems(ship: &Ship) -> Vec<String> {
     layout.problems().into_iter().map(|it| it.message).collect()
 }
 
+/// Whether a problem is of a fitting in a pipe, and the file has no constraint that names both.
+fn is_for_a_tie_left_out(file: &str, problem: &str) -> bool {
+    let Some((pair, _)) = problem.split_once(" with no tie,") else { return false };
+    let names = |line: &str, shape: &str| line.split(|it: char| !it.is_alphanumeric()).any(|it| it == shape);
+    let mut ties = file.lines().filter(|it| it.contains(r#""eq":"#));
+    !ties.any(|tie| pair.split(" is cut into ").all(|shape| names(tie, shape)))
+}
+
 #[test]
 fn a_ship_with_a_specification_has_no_problem_either() {
     for (shapes, seed) in [(1200, 1), (5003, 2)] {
@@ -33,7 +41,7 @@ fn a_ship_with_a_specification_has_no_problem_either() {
 }
 
 #[test]
-fn no_ship_has_a_problem() {
+fn no_ship_has_a_problem_but_for_the_ties_that_too_few_constraints_leave_out() {
     let usual = [300, 301, 450, 1200, 5003].map(|shapes| (shapes, Ship::usual_constraints(shapes)));
     for (shapes, constraints) in usual.into_iter().chain([
         (1, 0),
@@ -46,7 +54,11 @@ fn no_ship_has_a_problem() {
     ]) {
         for seed in 0..4 {
             let ship = Ship::generate(shapes, constraints, seed).unwrap();
-            assert_eq!(problems(&ship), [""; 0], "{shapes} shapes, {constraints} constraints, seed {seed}");
+            let (mut problems, file) = (problems(&ship), file(&ship));
+            if constraints < Ship::usual_constraints(shapes) {
+                problems.retain(|it| !is_for_a_tie_left_out(&file, it));
+            }
+            assert_eq!(problems, [""; 0], "{shapes} shapes, {constraints} constraints, seed {seed}");
         }
     }
 }

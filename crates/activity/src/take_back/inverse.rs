@@ -102,7 +102,7 @@ impl Gathering {
             _ => {}
         }
         let earlier = Piece::new(Request::Create { shape: id, kind, values }, |_| Some(shape.handle()));
-        *piece = earlier.expect("it is a creation");
+        *piece = earlier.expect("it is a creation").with_ranks(piece.ranks());
     }
 
     /// Takes the layout from before the change.

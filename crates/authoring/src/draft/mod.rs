@@ -359,6 +359,7 @@ impl Draft<'_> {
             Request::Post { name, body } => self.post(name, body),
             Request::Unpost { name } => self.unpost(name),
             Request::RecordOrder { pipes } => self.record_order_of(pipes),
+            Request::Rank { shape, ranks } => self.give_ranks(shape, *ranks),
             Request::Shift => Ok(()),
             &Request::TurnOn(reading) => self.turn_on(reading),
             Request::Verbatim => {

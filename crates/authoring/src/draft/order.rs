@@ -1,9 +1,10 @@
 //! Recording the [order](loft_piping::Guest) along a pipe, in the edit that ties something to it. An edit that defines nothing
 //! pays nothing for that.
 
-use loft_layout::raw::PIPE_KIND;
-use loft_layout::{Id, Layout, Op, Refusal, Request, ShapeView, Value};
+use loft_layout::raw::{PIPE_KIND, RECORDED_RANKS};
+use loft_layout::{Field, Id, Layout, Op, Ranks, Reason, Refusal, Request, ShapeView, Value};
 use loft_piping::{Guest, ShapePiping, filled_ranks};
+use loft_solver::in_range;
 use rustc_hash::FxHashSet;
 
 use super::Draft;
@@ -34,27 +35,49 @@ pub(super) fn retied(layout: &Layout, request: &Request) -> Pairs {
     pairs
 }
 
-/// Whether a shape is a pipe with several guests, some of which have no rank.
+/// Whether a shape is a pipe with several guests, present or expected, some of which have no rank.
 pub fn has_unrecorded_order(shape: ShapeView) -> bool {
-    let guests = shape.guests();
+    let guests = shape.guests_to_rank();
     guests.len() > 1 && guests.iter().any(|it| it.rank.is_none())
 }
 
 impl Draft<'_> {
     /// The writes for a pipe's guests that have no rank, or whose recorded one is from another pipe.
     fn records(&self, guests: &[Guest], is_newcomer: impl Fn(&Guest) -> bool) -> Vec<Op> {
-        let places = guests.iter().map(|it| (it.along, it.rank.filter(|_| it.is_stated || !is_newcomer(it))));
-        let due = guests.iter().zip(filled_ranks(places)).filter(|(guest, rank)| guest.rank != Some(*rank));
+        let kept =
+            Vec::from_iter(guests.iter().map(|it| it.rank.filter(|_| it.is_stated || !is_newcomer(it))));
+        // One that is only expected may be anywhere by now, so no other is ranked by it.
+        let places = guests.iter().zip(&kept).map(|(it, rank)| (it.along, rank.filter(|_| !it.is_expected)));
+        let due = guests.iter().zip(filled_ranks(places)).zip(&kept).filter(|it| it.1.is_none());
         let write = |(guest, rank): (&Guest, i64)| {
             let (shape, field) = guest.record();
             Op::Write { shape: self.shape_ref(shape), field, value: Value::Number(rank) }
         };
-        due.map(write).collect()
+        due.map(|it| write(it.0)).collect()
+    }
+
+    pub(super) fn give_ranks(&mut self, name: &str, ranks: Ranks) -> Result<(), Refusal> {
+        let shape = self.shape_ref(self.shape(name)?);
+        for (field, rank) in RECORDED_RANKS.into_iter().zip(ranks).filter_map(|(it, rank)| Some((it, rank?)))
+        {
+            if !in_range(rank) {
+                let message = format!("a rank of {name} must stay within ±1,000,000,000 mm");
+                return Err(Refusal::new(Reason::Limit, message));
+            }
+            if self.layout.raw().may_record_ranks() {
+                self.push(Op::Write {
+                    shape,
+                    field: Field::Number(field.into()),
+                    value: Value::Number(rank),
+                })?;
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn record_order_of(&mut self, pipes: &[Id]) -> Result<(), Refusal> {
         self.solve();
-        let all = pipes.iter().filter_map(|&it| self.layout.shape_with(it)).map(ShapePiping::guests);
+        let all = pipes.iter().filter_map(|&it| self.layout.shape_with(it)).map(ShapePiping::guests_to_rank);
         let ops = Vec::from_iter(all.filter(|it| it.len() > 1).flat_map(|it| self.records(&it, |_| false)));
         ops.into_iter().try_for_each(|op| self.push(op))
     }
@@ -79,14 +102,20 @@ impl Draft<'_> {
         pipes.dedup();
         let (is_new, mut ops) = (|id: Id| id.with_part(0) == here, Vec::new());
         for pipe in pipes.into_iter().filter_map(|it| self.layout.shape_at(it.1)) {
+            // One that comes back finds its guests with the ranks that they had on it.
+            let is_back = is_new(pipe.id()) && pipe.origin() != pipe.id();
             let is_newcomer = |guest: &Guest| {
                 let shape = guest.end.shape();
                 let mut older = shape.constraints().filter(|it| !is_new(it.id()));
-                !retied.contains(&[pipe.id(), shape.id()])
+                let (raw, (slot, field)) = (self.layout.raw(), guest.record());
+                let is_given = raw.attr(slot, &field).is_some_and(|it| is_new(raw.solver().written(it).1));
+                !is_back
+                    && !is_given
+                    && !retied.contains(&[pipe.id(), shape.id()])
                     && !older.any(|tie| tie.shapes().any(|it| it.slot() == pipe.slot()))
             };
             // Whoever adds the second guest of a pipe has seen the one that came with it.
-            let guests = pipe.guests();
+            let guests = pipe.guests_to_rank();
             if guests.len() > usize::from(is_new(pipe.id())) {
                 ops.extend(self.records(&guests, is_newcomer));
             }

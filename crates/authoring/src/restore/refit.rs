@@ -108,7 +108,8 @@ impl<'a> Refitter<'a> {
         self.made_ids.insert(shape.clone());
         self.made.insert(handle.shape, shape.clone());
         self.made_lines.entry(handle.origin).or_insert_with(|| shape.clone());
-        [piece.restated(|_, _| shape.clone())].into_iter().chain(origin).collect()
+        let ranks = piece.ranks().map(|ranks| Request::Rank { shape: shape.clone(), ranks });
+        [piece.restated(|_, _| shape.clone())].into_iter().chain(origin).chain(ranks).collect()
     }
 
     /// A piece's request with today's ids. A shape that is gone gets an id that only its return will answer to.

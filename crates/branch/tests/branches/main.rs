@@ -375,9 +375,7 @@ fn a_step_that_could_not_be_read_again_is_refused_and_undone() {
     assert_eq!(desk.view.layout().shape_count(), 3);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "in silence")]
 fn a_valve_keeps_the_rank_that_it_had_when_a_branch_tied_it_to_its_pipe() {
     let mut desk = Desk::on(Layout::new());
     desk.colleague(
@@ -392,9 +390,13 @@ fn a_valve_keeps_the_rank_that_it_had_when_a_branch_tied_it_to_its_pipe() {
     );
     assert_eq!(xs(desk.view.layout(), ["V"]), [270]);
     desk.colleague(r#"{"op":"set","values":{"P.x2":1500}}"#);
-    let questions = desk.questions();
+    desk.view.renew(&desk.live);
+    let wrongs =
+        |layout| Vec::from_iter(loft_piping::LayoutPiping::problems(layout).into_iter().map(|it| it.message));
+    let shown = wrongs(desk.view.layout());
+    assert_eq!(shown, ["R and V have changed places on P"]);
     desk.publish();
     assert_eq!(xs(&desk.live, ["V"]), [770]);
     let problems = loft_piping::LayoutPiping::problems(&desk.live);
-    assert!(questions.len() + problems.len() > 0, "the valve has passed the branch in silence");
+    assert_eq!(Vec::from_iter(problems.into_iter().map(|it| it.message)), shown);
 }

@@ -160,6 +160,7 @@ impl Step {
                 | Request::Shift
                 | Request::Loosen
                 | Request::RecordOrder { .. }
+                | Request::Rank { .. }
                 | Request::TurnOn(_)
                 | Request::Verbatim
                 | Request::TakeBack { .. }

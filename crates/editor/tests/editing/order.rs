@@ -1,8 +1,8 @@
 //! A ripple never changes the order along a pipe without a problem.
 
-use loft_authoring::{Authoring, has_unrecorded_order};
+use loft_authoring::{Authoring, Restoring, has_unrecorded_order};
 use loft_editor::Host;
-use loft_layout::{Layout, Request, Writer};
+use loft_layout::{Layout, Piece, Request, Writer};
 use serde_json::json;
 
 use crate::desk::Desk;
@@ -297,9 +297,7 @@ fn a_valve_or_a_branch_whose_deletion_is_undone_after_a_colleagues_stretch_keeps
     }
 }
 
-/// A known issue, as are the next three.
 #[test]
-#[should_panic(expected = "in silence")]
 fn so_does_a_valve_that_a_script_has_deleted() {
     let mut desk = two_pipes(&[&OLD_VALVE[..], &OLD_BRANCH].concat());
     let pieces = desk.host.layout.shape("V").unwrap().pieces();
@@ -310,7 +308,6 @@ fn so_does_a_valve_that_a_script_has_deleted() {
 }
 
 #[test]
-#[should_panic(expected = "in silence")]
 fn and_one_that_was_deleted_with_its_pipe() {
     let tank = [
         r#"{"shape":"A","kind":"tank","x":1000,"y":-200,"w":400,"h":400}"#,
@@ -327,7 +324,6 @@ fn and_one_that_was_deleted_with_its_pipe() {
 }
 
 #[test]
-#[should_panic(expected = "in silence")]
 fn a_branch_with_no_mount_is_watched_as_soon_as_it_has_slid_onto_its_pipe() {
     let branch = r#"{"shape":"R","kind":"pipe","x1":1600,"x2":1600,"y2":500,"end_open":"vent"}"#;
     let mut desk = two_pipes(&[&OLD_VALVE[..], &[branch, OLD_BRANCH[1]]].concat());
@@ -338,7 +334,6 @@ fn a_branch_with_no_mount_is_watched_as_soon_as_it_has_slid_onto_its_pipe() {
 }
 
 #[test]
-#[should_panic(expected = "in silence")]
 fn a_valve_that_is_cut_into_a_pipe_with_no_tie_is_watched() {
     let valve = [
         r#"{"shape":"V","kind":"valve","x":270,"y":-90,"w":60,"h":180,"facing":"right","sits_open":"by others"}"#,
@@ -346,7 +341,58 @@ fn a_valve_that_is_cut_into_a_pipe_with_no_tie_is_watched() {
         r#"{"constraint":"c1","eq":"V.x = A.x + 270"}"#,
     ];
     let mut desk = two_pipes(&[&valve[..], &OLD_BRANCH].concat());
-    assert_eq!((desk.cuts("P"), desk.wrongs()), (vec![270.0, 670.0], vec![]));
+    assert_eq!(desk.cuts("P"), [270.0, 670.0]);
+    assert_eq!(desk.wrongs(), ["V is cut into P with no tie, so it could pass R unnoticed: tie it to P"]);
     desk.drag(&["A"], [500.0, 0.0]);
     desk.assert_valve_is_first_or_listed();
+
+    desk.edit(json!({"op": "define", "constraint": "c2", "eq": "V.cy := P.y1"}));
+    desk.edit(json!({"op": "set", "values": {"V.sits_open": ""}}));
+    assert_eq!(desk.wrongs(), NOTHING);
+    desk.drag(&["A"], [-500.0, 0.0]);
+    assert_eq!(desk.wrongs(), ["V and R have changed places on P"]);
+
+    assert_eq!(two_pipes(&valve).wrongs(), NOTHING, "it has nothing to pass");
+}
+
+#[test]
+fn a_branch_with_no_mount_may_be_dragged_onto_its_pipe_anywhere() {
+    let branch = r#"{"shape":"R","kind":"pipe","x1":1600,"x2":1600,"y2":500,"end_open":"vent"}"#;
+    let mut desk = two_pipes(&[&OLD_VALVE[..], &[branch, OLD_BRANCH[1]]].concat());
+    desk.drag(&["R"], [-1500.0, 0.0]);
+    assert_eq!((desk.of("R", ["x1"]), desk.wrongs()), ([100.0], vec![]));
+}
+
+#[test]
+fn a_rank_is_in_a_stored_piece_and_in_the_json_that_restores_it_and_not_among_its_values() {
+    let mut desk = two_pipes(&[&OLD_VALVE[..], &OLD_BRANCH].concat());
+    let valve = desk.host.layout.shape("V").unwrap();
+    assert_eq!(*valve.piece().request(), valve.request());
+    let stored = serde_json::to_string(&valve.pieces()).unwrap();
+    desk.edit(json!({"op": "delete", "shape": "V"}));
+    desk.edit(json!({"op": "set", "values": {"P.x2": 2000}}));
+    let pieces: Vec<Piece> = serde_json::from_str(&stored).unwrap();
+    let back = Request::Batch(desk.host.layout.restore(Writer::from_random(9), &pieces).requests);
+    desk.edit(serde_json::from_str(&loft_formats::edit_json(&back)).unwrap());
+    assert_eq!(desk.wrongs(), ["R and V have changed places on P"]);
+}
+
+#[test]
+fn a_rank_is_not_given_at_level_7_or_out_of_range() {
+    let (mut layout, writer) = (unrecorded().host.layout, Writer::from_random(9));
+    let rank = |rank| Request::Rank { shape: "V".into(), ranks: [None, None, Some(rank)] };
+    assert!(layout.author(writer, 0, &rank(i64::MAX)).is_err());
+    layout.authoring_at_level_7(true, |it| it.author(writer, 0, &rank(5))).unwrap();
+    assert_eq!(layout.shape("V").unwrap().recorded_ranks(), None);
+}
+
+#[test]
+fn a_pipe_that_comes_back_finds_its_guests_with_their_ranks() {
+    let mut desk = two_pipes(&[&OLD_VALVE[..], &OLD_BRANCH].concat());
+    let pieces = desk.host.layout.shape("P").unwrap().pieces();
+    desk.edit(json!({"op": "delete", "shape": "P"}));
+    desk.edit(json!({"op": "set", "values": {"R.x1": 100, "R.x2": 100}}));
+    let back = Request::Batch(desk.host.layout.restore(Writer::from_random(9), &pieces).requests);
+    desk.edit(serde_json::from_str(&loft_formats::edit_json(&back)).unwrap());
+    assert_eq!(desk.wrongs(), ["R and V have changed places on P"]);
 }
