@@ -82,6 +82,8 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Healing a long partition](healing-a-long-partition.md)
 - [Settling a long cut](settling-a-long-cut.md)
 - [Deposits behind the steps of a long cut](deposits-behind-the-steps.md)
+- [A day of deposits](a-day-of-deposits.md)
+- [A way back from a lost site](a-way-back.md)
 - [One way to fetch](one-way-to-fetch.md)
 - [Routes below the protocol](routes-below-the-protocol.md)
 

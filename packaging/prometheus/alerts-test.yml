@@ -110,3 +110,15 @@ tests:
         exp_alerts:
           - exp_labels: { severity: ticket, site: b }
             exp_annotations: { summary: "One rack's death would stop sync at site b. It needs machines in three racks." }
+
+  - name: unseen edits fill their room
+    interval: 1m
+    input_series:
+      - { series: 'loft_unseen_fullness{layout="main",instance="main/a1"}', values: 0+0.1x6 }
+    alert_rule_test:
+      - { eval_time: 4m, alertname: LoftUnseenFilling }
+      - eval_time: 6m
+        alertname: LoftUnseenFilling
+        exp_alerts:
+          - exp_labels: { severity: page, layout: main }
+            exp_annotations: { summary: "Unseen edits take half of their room, past which they are not saved. Bring their site back, or abandon it." }

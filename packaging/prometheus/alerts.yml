@@ -104,6 +104,12 @@ groups:
         annotations:
           summary: "While settlement waits, {{ $labels.instance }} has room for {{ $value | humanizeDuration }} more. End the wait, or add space."
 
+      - alert: LoftUnseenFilling
+        expr: max by (layout) (loft_unseen_fullness) >= 0.5
+        labels: { severity: page }
+        annotations:
+          summary: "Unseen edits take half of their room, past which they are not saved. Bring their site back, or abandon it."
+
       - alert: LoftCertificateExpiring
         expr: loft_certificate_expiring == 1
         labels: { severity: page }

@@ -6,7 +6,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::future::poll_fn;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::{Duration, SystemTime};
@@ -52,6 +52,8 @@ const PASSING: [StatusCode; 4] = [
 const FETCH_ROUNDS: usize = 8;
 const BRANCH_PATIENCE: Duration = Duration::from_secs(3);
 const SYNC_PATIENCE: Duration = Duration::from_secs(3);
+/// Longer than a copy pauses between two rounds of dialling.
+const LOSS_PAUSE: Duration = Duration::from_secs(5);
 const FETCH_PAUSE: Duration = Duration::from_millis(250);
 
 /// How to open a [`Client`].
@@ -118,20 +120,23 @@ pub struct Client {
     in_use: usize,
     opened_apart: Option<SystemTime>,
     saved_before_opening: Vec<Event>,
+    rescued: Option<PathBuf>,
 }
 
 impl Client {
     /// Connects to a relay or server of `site`, or of another if none there can serve, and returns once the layout is open.
     /// If no node serves, or one lacks edits that the folder's runs have saved, that is the one in its folder.
     pub async fn open(cluster: &ClusterFile, site: &str, options: Options) -> Result<Client> {
-        let mut client = Self::open_live(cluster, site, &options, true).await?;
+        let insists = options.handover.as_ref().is_none_or(|it| !it.starts_afresh);
+        let mut client = Self::open_live(cluster, site, &options, insists).await?;
         // What the cluster lacks even after a sync, it has lost. One that goes on for another keeps that all the same, as the other would.
         if options.handover.is_none()
             && client.copy.opened_ahead()
             && can_sites_sync(&client.connector, cluster, site).await
         {
+            let rescued = Some(client.rescue(options.dir.as_deref())?);
             client.close().await?;
-            client = Self::open_live(cluster, site, &options, false).await?;
+            client = Client { rescued, ..Self::open_live(cluster, site, &options, false).await? };
         }
         if let Some(name) = &options.branch {
             client.await_branch(name).await?;
@@ -190,6 +195,7 @@ impl Client {
             in_use: 0,
             opened_apart: None,
             saved_before_opening: Vec::new(),
+            rescued: None,
         };
         client.wait_until_ready(site, options.open_timeout).await?;
         if let Some((dir, memos)) = options.dir.as_ref().zip(client.memos.as_mut()) {
@@ -209,6 +215,37 @@ impl Client {
     /// What another client needs to go on in place of this one. Take every event first, and [`close`](Self::close) it next.
     pub fn handover(&self) -> Handover {
         Handover::of(&self.copy, &self.given, self.memos.is_some())
+    }
+
+    /// For a copy that is [stranded](Event::Stranded). Ends a while after every site has answered: if no node has served the
+    /// copy by then, the cluster has lost edits that it shows.
+    pub fn until_all_have_answered(&self, site: &str) -> impl Future<Output = ()> + use<> {
+        let (connector, site) = (self.connector.clone(), site.to_owned());
+        async move {
+            loop {
+                let has_answer = can_sites_sync(&connector, connector.cluster(), &site).await;
+                tokio::time::sleep(LOSS_PAUSE).await;
+                if has_answer {
+                    return;
+                }
+            }
+        }
+    }
+
+    /// Writes all that it shows to a new layout file, in a folder or else the current one.
+    pub fn rescue(&self, dir: Option<&Path>) -> Result<PathBuf> {
+        let name = format!("stranded-{:012x}.jsonl", self.copy.writer().get());
+        let path = std::path::absolute(dir.unwrap_or(Path::new("")).join(name))?;
+        loft_durable::write_over(&path, |file| {
+            loft_formats::write_layout(self.layout(), std::io::BufWriter::new(file))
+        })
+        .with_context(|| format!("cannot write {}", path.display()))?;
+        Ok(path)
+    }
+
+    /// Where the folder's layout has been [put](Self::rescue), if that had edits which the cluster has lost.
+    pub fn rescued(&self) -> Option<&Path> {
+        self.rescued.as_deref()
     }
 
     /// An [`Event::Saved`] for each restored edit that a server had already. No other event tells of those.

@@ -13,6 +13,9 @@ pub struct Handover {
     records: Vec<u8>,
     pub(crate) memos: Vec<Memo>,
     pub(crate) given: Given,
+    /// The cluster has lost edits that the client showed, so the next one takes the cluster's layout.
+    #[serde(default)]
+    pub starts_afresh: bool,
 }
 
 impl Handover {
@@ -22,6 +25,7 @@ impl Handover {
             records: postcard::to_stdvec(&records).expect("they are plain data"),
             memos: copy.memos().into_iter().collect(),
             given: given.clone(),
+            starts_afresh: false,
         }
     }
 

@@ -11,6 +11,9 @@
 //! 4. The best log reported is its floor. Until its own log is that good and on disk, it neither campaigns
 //!    nor votes for a log below the floor, and reports itself as unconfirmed. The floor may be an entry that
 //!    never commits and is lost, so the round is repeated while the floor stays out of reach.
+//!
+//! An administrator may **forgo** a site that is lost for good. Its silent servers then count as if they had answered from
+//! empty disks. An entry that only they and another disk with a loss had can then be forgotten.
 
 use serde::{Deserialize, Serialize};
 
@@ -90,11 +93,13 @@ impl Round {
     }
 
     /// The highest term and the best log reported, once the reports are enough.
-    pub fn outcome(&self, sites: &[usize], me: usize) -> Option<(u64, EntryId)> {
+    pub fn outcome(&self, sites: &[usize], me: usize, forgone: Option<usize>) -> Option<(u64, EntryId)> {
         let term = self.reports.iter().flatten().map(|report| report.term).max()?;
         let floor = self.reports.iter().flatten().map(|report| report.last).max()?;
         let heard: Vec<_> = self.reports.iter().map(|report| report.map(|report| report.standing)).collect();
-        enough(sites, me, &heard, term == 0).then_some((term, floor))
+        let has_the_rest = 2 * heard.iter().flatten().count() > sites.len()
+            && heard.iter().zip(sites).all(|(standing, &site)| standing.is_some() || Some(site) == forgone);
+        (has_the_rest || enough(sites, me, &heard, term == 0)).then_some((term, floor))
     }
 }
 

@@ -54,7 +54,7 @@ impl LocalCopy {
         }
         self.dialer.widen(&mut self.random);
         let rounds = self.dialer.rounds();
-        if self.is_depositing() {
+        if self.is_depositing() || self.receipts.has_no_room {
             self.stranding = None;
             self.dialer.forgive();
         }

@@ -46,6 +46,8 @@ pub struct Config {
     pub check_interval_us: u64,
     /// A stored copy is folded once its feed is larger than its snapshot, and than this.
     pub fold_from_bytes: usize,
+    /// With more than this deposited, it waits for the servers to release them, and does not send them again.
+    pub long_backlog_edits: usize,
     /// With this many unsaved edits, new ones are refused.
     pub max_unsaved_edits: usize,
     /// With this many bytes of unsaved edits, new ones are refused.
@@ -89,6 +91,7 @@ impl Config {
             early_wait_us: loft_wire::EARLY_WAIT_US,
             check_interval_us: Self::CHECK_INTERVAL_US,
             fold_from_bytes: 256 << 10,
+            long_backlog_edits: loft_wire::LONG_BACKLOG_EDITS,
             max_unsaved_edits: 1_000_000,
             max_unsaved_bytes: 256 << 20,
             max_edits_ahead: 50_000,

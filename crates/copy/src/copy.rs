@@ -345,7 +345,7 @@ impl LocalCopy {
         self.store(now_us, now_us >= self.tidy_us);
         if self.connection.is_some() {
             self.send(now_us);
-        } else if self.is_online() && now_us >= self.dialer.retry_us {
+        } else if self.is_online() && now_us >= self.redial_us() {
             self.connection = Some(self.dial(now_us, self.dialer.server(), false));
         }
         if let Some(before) = before {
@@ -364,7 +364,7 @@ impl LocalCopy {
     pub fn next_timer(&self) -> Option<u64> {
         let network_us = match self.deadline() {
             Some((deadline_us, _)) => Some(self.dialer.timer(deadline_us)),
-            None => self.is_online().then_some(self.dialer.retry_us),
+            None => self.is_online().then_some(self.redial_us()),
         };
         let clock_us = self.state.is_open().then(|| self.clock.timer_us());
         let third_us = self.third_due().map(|(due_us, _)| due_us);

@@ -3,9 +3,12 @@
 //! The search for a node goes on. Beside it, the copy **deposits** its edits on one more connection, to any server that will
 //! take them. They are then reported as saved. They stay in the outbox and the journal until a node shows them, and the copy
 //! needs nothing more of a node for their sake. So it can go back to its own site, even if that is cut off.
+//!
+//! A **long backlog** is not sent twice. While a server takes its deposits the copy then dials no node, until that server says
+//! that it has released most of them.
 
 use loft_layout::{Layout, Trace, Writer};
-use loft_wire::{Dialled, Evidence, Last, ToCopy, ToServer, Vector};
+use loft_wire::{CAN_SERVE, Dialled, Evidence, Last, NO_ROOM_FOR_DEPOSITS, ToCopy, ToServer, Vector};
 
 use crate::connection::{Connection, Failure};
 use crate::copy::joined;
@@ -19,8 +22,11 @@ const ELSEWHERE_PATIENCE: u64 = 8;
 
 /// A node that has not failed may take this long to begin a snapshot.
 const LOADING_PATIENCE_US: u64 = 2_500_000;
-/// After so long at another site, the copy tries its own again.
+/// After so long at another site, the copy tries its own again. Each connection's deposits are kept apart, so in a long outage
+/// it waits for a quarter of that.
 const AWAY_US: u64 = 30_000_000;
+/// A copy with a long backlog has this long to find another server for its deposits, before it dials a node.
+const QUIET_US: u64 = 3_000_000;
 /// A node that has a deposit soon has it released. After so many pauses, the copy [parts](crate::twins) from its twin.
 const MAX_REFUSED_SNAPSHOTS: u32 = 4;
 pub(crate) const HIDES_DEPOSIT: &str =
@@ -42,6 +48,10 @@ pub(crate) struct Receipts {
     /// What the next node must have. No edit rests on it, so it is in no journal.
     pub(crate) awaited: Vector,
     refused_snapshots: u32,
+    /// No node is dialled before this.
+    quiet_until_us: u64,
+    /// Whether the last server to answer had no room.
+    pub(crate) has_no_room: bool,
 }
 
 impl Connection {
@@ -54,6 +64,11 @@ impl LocalCopy {
     /// Whether a server takes its deposits.
     pub fn is_depositing(&self) -> bool {
         self.depot.iter().flat_map(|it| &it.connection).any(|it| it.phase == Phase::Live)
+    }
+
+    /// When a node may next be dialled.
+    pub(crate) fn redial_us(&self) -> u64 {
+        self.dialer.retry_us.max(self.receipts.quiet_until_us)
     }
 
     /// Which of a twin's edits, or of those on trial, can be saved is known only from a node's layout. A node that is
@@ -111,12 +126,15 @@ impl LocalCopy {
 
     pub(crate) fn tend_depot(&mut self, now_us: u64) {
         if !self.may_deposit() {
+            (self.receipts.quiet_until_us, self.receipts.has_no_room) = (0, false);
             return self.close_depot();
         }
+        let first_us = self.outbox.edits().front().map_or(u64::MAX, Unsaved::time_us);
+        let away_us = AWAY_US.max(self.server_time(now_us).saturating_sub(first_us) / 4);
         let mut connections = self.depot.iter().flat_map(|it| &it.connection);
         if self.unsaved() == 0
             && connections
-                .any(|it| self.dialer.is_at_another_site(it.node) && now_us > it.dialled_us + AWAY_US)
+                .any(|it| self.dialer.is_at_another_site(it.node) && now_us > it.dialled_us + away_us)
         {
             self.close_depot();
         }
@@ -130,8 +148,13 @@ impl LocalCopy {
         if let Some(mut connection) = depot.connection.take() {
             if self.hear_depot(now_us, &mut connection).is_ok() {
                 self.deposit(now_us, &mut depot, &mut connection);
+                let backlog = self.outbox.deposited_ticket.saturating_sub(self.outbox.saved_ticket());
+                if connection.phase == Phase::Live && backlog > self.config.long_backlog_edits as u64 {
+                    self.receipts.quiet_until_us = now_us + QUIET_US;
+                }
                 depot.connection = Some(connection);
             } else {
+                self.note_refused_deposits(now_us, &connection);
                 self.actions.push_back(Action::Close { link: connection.link });
                 depot.dialer.widen(&mut self.random);
                 depot.dialer.fail(now_us, &mut self.random);
@@ -143,6 +166,19 @@ impl LocalCopy {
             depot = Depot { connection, sent_ticket: 0, in_flight_bytes: 0, ..depot };
         }
         self.depot = Some(depot);
+    }
+
+    fn note_refused_deposits(&mut self, now_us: u64, connection: &Connection) {
+        match connection.own.failure.as_ref().map(|it| it.cause.as_str()) {
+            Some(NO_ROOM_FOR_DEPOSITS) => self.receipts.has_no_room = true,
+            Some(CAN_SERVE) => {
+                (self.receipts.quiet_until_us, self.receipts.has_no_room) = (0, false);
+                if connection.phase == Phase::Live {
+                    self.dialer.hurry(now_us);
+                }
+            }
+            _ => {}
+        }
     }
 
     /// An error ends only this connection.
@@ -159,6 +195,7 @@ impl LocalCopy {
             }
             (connection.phase, connection.progress_us) = (Phase::Live, now_us);
             self.receipts.within.join(&within);
+            self.receipts.has_no_room = false;
             let is_elsewhere = by_proxy || self.dialer.is_at_another_site(connection.node);
             self.report_deposited(connection, is_elsewhere, is_unseen);
         }

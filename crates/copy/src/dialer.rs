@@ -6,7 +6,7 @@
 //! when it saves one. So a round goes on past nodes that merely answer.
 //! Two rules keep failover quick without reconnect storms:
 //! - Only after failing a whole round does it wait between attempts, and double its patience.
-//!   Patience wears off again while a connection works.
+//!   Patience wears off again while a connection works. In an outage the pause between rounds goes on growing.
 //! - A deadline takes two separate timers to pass. A copy that was itself stalled finds the first
 //!   one overdue, and has the time until the second to read what the server sent meanwhile.
 
@@ -21,6 +21,11 @@ const MAX_DOUBLINGS: usize = 6;
 const FORGIVE_US: u64 = 10_000_000;
 const FIRST_BACKOFF_US: u64 = 20_000;
 const MAX_BACKOFF_US: u64 = 400_000;
+/// After so many failed rounds, which take some seconds, each adds a step to the pause before the next. So a copy is back
+/// within about a tenth of the outage's length, and within three seconds.
+const QUICK_ROUNDS: usize = 16;
+const OUTAGE_STEP_US: u64 = 60_000;
+const MAX_OUTAGE_PAUSE_US: u64 = 2_600_000;
 /// Each round of nothing but refusals adds this much between attempts.
 const REFUSAL_STEP_US: u64 = 100_000;
 const MAX_REFUSAL_STEPS: usize = 20;
@@ -281,6 +286,19 @@ impl Dialer {
             let backoff_us = (FIRST_BACKOFF_US << rounds).min(MAX_BACKOFF_US);
             self.retry_us += random.random_range(backoff_us / 2..=backoff_us);
         }
+        // Refusals have a pause of their own.
+        if is_over
+            && self.refusals == 0
+            && let Some(rounds) = (self.attempts / self.round).checked_sub(QUICK_ROUNDS)
+        {
+            let pause_us = (rounds as u64 * OUTAGE_STEP_US).min(MAX_OUTAGE_PAUSE_US);
+            self.retry_us += random.random_range(pause_us * 3 / 4..=pause_us);
+        }
+    }
+
+    /// There is word that the outage is over.
+    pub(crate) fn hurry(&mut self, now_us: u64) {
+        (self.attempts, self.retry_us) = (self.attempts.min(1), self.retry_us.min(now_us));
     }
 
     /// Notes whether the last [failure](Self::fail) was a refusal for good. A tab may stay open for weeks after its
@@ -401,6 +419,21 @@ mod tests {
             (0..40).filter(is_far).count()
         };
         assert_eq!([0, FAR_AFTER_US].map(&mut far_tries), [0, 10]);
+    }
+
+    #[test]
+    fn dialling_slows_in_a_long_outage_and_the_next_failover_is_as_quick_as_ever() {
+        let random = &mut ChaCha8Rng::seed_from_u64(1);
+        let (mut dialer, mut dials) = (Dialer::new(9, 0, 6, random), vec![0]);
+        while dialer.retry_us < 300_000_000 {
+            dialer.fail(dialer.retry_us, random);
+            dials.push(dialer.retry_us);
+        }
+        assert!(dials.windows(2).all(|it| it[1] - it[0] <= (it[0] / 8).clamp(MAX_BACKOFF_US, 3_000_000)));
+        assert!(dials.iter().filter(|&&it| it > 200_000_000).count() < 200);
+        dialer.succeed(400_000_000);
+        dialer.fail(402_000_000, random);
+        assert_eq!(dialer.retry_us, 402_000_000);
     }
 
     #[test]

@@ -50,6 +50,9 @@ impl LocalCopy {
         if self.connection.as_ref().is_some_and(|it| it.is_busy()) {
             self.holdup.note(BUSY_LINE, true);
         }
+        if self.receipts.has_no_room {
+            self.holdup.note(loft_wire::NO_ROOM_FOR_DEPOSITS, true);
+        }
         let since_us = *self.holdup.since_us.get_or_insert(now_us);
         if now_us >= since_us + NOTICE_AFTER_US + time_to_save_us(self.outbox.in_flight_bytes()) {
             self.events.extend(self.holdup.take_news().map(|cause| Event::NotSaving { cause }));

@@ -222,8 +222,8 @@ pub enum Event {
 
 /// What to tell a person after [`Event::Stranded`].
 pub const STRANDED: &str = "no server of this site has all that this copy has seen, so its edits cannot be saved. \
-    That ends when the site has caught up. If the cluster was restored from a backup or has lost data, it will not: \
-    export this copy, and start the client again";
+    That ends when the site has caught up. If the cluster was restored from a backup or has lost data, this copy is \
+    put in a file once every site has answered, and then reloaded";
 
 /// What to tell a person after [`Event::SetAside`].
 pub fn set_aside_message(edits: usize) -> String {

@@ -2,6 +2,7 @@
 
 mod answers;
 mod requests;
+mod rescue;
 mod session;
 mod successor;
 mod withheld;
@@ -17,6 +18,7 @@ use loft_formats::{FormatError, Lines};
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
 
+use self::rescue::Rescue;
 use self::session::{Ended, Owed, Session};
 use self::successor::Predecessor;
 
@@ -82,7 +84,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
                 anyhow::bail!("no server has opened the layout since the upgrade, so any unsaved edits are not delivered")
             }
         };
-        let session = Session::new(client, args.dir.is_some(), owed);
+        let session = Session::new(client, Rescue::new(&args.site, args.dir.clone()), owed);
         session.run(input, Duration::from_millis(args.linger_ms.into()), lacks_handover).await
     })?;
     let successor = rest.map(|(handover, input)| successor::run(handover, input)).transpose()?;

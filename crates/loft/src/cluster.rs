@@ -36,7 +36,8 @@ enum Command {
     Change(Wish),
     /// Give up the change in hand
     Cancel,
-    /// Take out a site that is gone for good. Any edit that was saved there and reached no other site is lost
+    /// Take out a site that is gone for good. Any edit that was saved there and reached no other site is lost. It
+    /// also works if the rest have restarted, and have no arbiter
     AbandonSite {
         /// The site, most of whose servers must be down
         #[arg(value_name = "SITE")]
@@ -67,7 +68,10 @@ impl Command {
     /// The saved edits that it gives up.
     fn loss(&self) -> Option<String> {
         match self {
-            Self::AbandonSite { site } => Some(format!("any edit that only site {site} has saved")),
+            Self::AbandonSite { site } => Some(format!(
+                "any edit that only site {site} has saved and, if the rest have restarted since, any verdict or change \
+                 to users that only that site and a wiped or rolled-back disk had"
+            )),
             Self::Refill => Some("any saved edit that the remaining folders lack".into()),
             Self::Rebase => {
                 Some("the order of the unsettled edits, and one side of any unmended fork".into())

@@ -19,6 +19,9 @@ use crate::waiting::Without;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The next server is asked too if one has not answered by then.
 const PROBE_STAGGER: Duration = Duration::from_millis(200);
+/// A busy server is about so far behind. One that is further has the others asked too.
+const USUAL_LAG_BATCHES: u64 = 300;
+const USUAL_LAG_RULINGS: u64 = 30;
 /// Once one that serves has answered, the silent ones are waited for only so long.
 const PROBE_GRACE: Duration = Duration::from_millis(700);
 const SYNC_PATIENCE_MS: &str = "15000";
@@ -71,7 +74,7 @@ impl Target {
 
 impl Remote {
     /// A long request cannot tell a frozen server from a busy one, so short ones first find whom to ask first: a
-    /// server that has room, serves, has caught up and has an arbiter, or else the nearest to that.
+    /// server that has room, serves, has caught up, has an arbiter and does not lag, or else the nearest to that.
     pub async fn open(cluster: ClusterFile, site: Option<String>) -> Result<Remote> {
         Self::choose(cluster, site, &Without::default(), false).await
     }
@@ -105,14 +108,16 @@ impl Remote {
                     Err(_) if due != deadline => continue,
                     _ => break,
                 };
+            let lag = status.server.as_ref().map_or(0, lag_of);
             let fitness = (
                 !status.is_full,
                 status.server.map(|it| (it.serving, it.arbiter.is_some(), it.unfinished.is_none())),
                 Reverse(status.forgotten_us.filter(|_| is_for_history)),
+                Reverse(lag),
             );
             best.take_if(|(best, _)| (fitness, Reverse(place)) > *best);
             best.get_or_insert(((fitness, Reverse(place)), node.name.clone()));
-            if fitness == (true, Some((true, true, true)), Reverse(None)) {
+            if fitness == (true, Some((true, true, true)), Reverse(None), Reverse(0)) {
                 break;
             } else if fitness.0 && fitness.1.is_some_and(|(serves, ..)| serves) && !is_for_history {
                 deadline.get_or_insert(Instant::now() + PROBE_GRACE);
@@ -165,6 +170,12 @@ impl Remote {
     pub async fn call(&self, request: impl Fn(Endpoint) -> RequestBuilder) -> Result<Response> {
         self.connector.call(self.site.as_deref(), request).await
     }
+}
+
+/// The batches and rulings that a server has yet to show or to settle, beyond those that are merely on their way.
+fn lag_of(server: &loft_server::Status) -> u64 {
+    let unsettled = server.visible.rulings.saturating_sub(server.trailing_rulings);
+    server.lag_batches.saturating_sub(USUAL_LAG_BATCHES) + unsettled.saturating_sub(USUAL_LAG_RULINGS)
 }
 
 /// Gives back the node and its place in the list.

@@ -30,6 +30,7 @@ pub fn routes() -> Router<Arc<Node>> {
         .route("/layouts/{layout}/roster/begin", post(begin))
         .route("/layouts/{layout}/roster/cancel", post(cancel))
         .route("/layouts/{layout}/roster/abandon", post(abandon))
+        .route("/layouts/{layout}/roster/forgo", post(forgo))
         .route("/layouts/{layout}/roster/write-offs", get(write_offs).post(write_off))
         .route("/layouts/{layout}/refill", post(refill))
         .route("/layouts/{layout}/settlement/rebase", post(rebase))
@@ -116,15 +117,32 @@ async fn abandon(
     Json(site): Json<String>,
 ) -> Result<Json<Roster>, Problem> {
     let server = crate::status::of_server(&node).await.map_err(|_| RegisterError::Unavailable)?;
-    step(&node, &user, |roster| {
-        let next = roster.abandon(&site)?;
-        let lost =
-            Vec::from_iter(roster.servers(Stage::is_old).filter(|&seat| !next.seats[seat].stage.is_old()));
-        let up = lost.iter().filter(|&&seat| seat == node.seat() || server.reaches(seat)).count();
-        ensure!(2 * up < lost.len(), "most of site {site}'s servers are up, and may be saving edits");
-        Ok(with_withdrawn_written_off(next))
-    })
-    .await
+    step(&node, &user, |roster| Ok(with_withdrawn_written_off(without_site(&node, &server, roster, &site)?)))
+        .await
+}
+
+fn without_site(
+    node: &Node,
+    server: &loft_server::Status,
+    roster: &Roster,
+    site: &str,
+) -> anyhow::Result<Roster> {
+    let next = roster.abandon(site)?;
+    let lost = Vec::from_iter(roster.servers(Stage::is_old).filter(|&seat| !next.seats[seat].stage.is_old()));
+    let up = lost.iter().filter(|&&seat| seat == node.seat() || server.reaches(seat)).count();
+    ensure!(2 * up < lost.len(), "most of site {site}'s servers are up, and may be saving edits");
+    Ok(next)
+}
+
+/// Lets this server vote without a site that is about to be abandoned, which takes an arbiter.
+async fn forgo(State(node): State<Arc<Node>>, user: User, Json(site): Json<String>) -> Result<(), Problem> {
+    user.require(Role::Administrator)?;
+    let server = crate::status::of_server(&node).await.map_err(|_| RegisterError::Unavailable)?;
+    let roster = node.listing().roster.clone();
+    without_site(&node, &server, &roster, &site).map_err(Problem::Refused)?;
+    tracing::warn!("{} allowed it to vote without site {site}", user.name);
+    node.send(Input::Inspect(Box::new(move |server| server.handle_forgo(&site))));
+    Ok(())
 }
 
 async fn write_off(

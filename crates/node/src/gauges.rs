@@ -83,6 +83,12 @@ fn of_server(server: &loft_server::Status) -> Vec<MetricFamily> {
             "While settlement waits, how long the disk has room for edits at their recent rate.",
             server.room_left_us.map_or(f64::INFINITY, |time_us| time_us as f64 / 1e6),
         ),
+        gauge("loft_unseen_edits", "Edits that are saved, and not yet shown.", server.unseen_edits as f64),
+        gauge(
+            "loft_unseen_fullness",
+            "How much of their room those take, up to 1.",
+            server.unseen_percent() as f64 / 100.0,
+        ),
         gauge("loft_damaged", "Whether its live layout differs from its settled one.", server.is_damaged),
         gauge("loft_peers", "Servers that this one is in touch with.", server.reachable.len() as f64),
         gauge(

@@ -95,6 +95,12 @@ pub struct Config {
     pub merge_after_batches: u64,
     /// The trailing copy works through a long cut in steps of this many edits.
     pub cut_step_edits: u64,
+    /// Memory for deposits. No more are taken beyond it. A patch has them all, and must fit into one message.
+    pub deposit_bytes: usize,
+    /// The most edits in one release of deposits. A copy with more than this waiting goes on depositing until they are out.
+    pub release_edits: usize,
+    /// After a large release, the next waits this long for each of its edits.
+    pub release_us_per_edit: u64,
     /// The size of one file of the log, which is the unit of trimming.
     pub segment_bytes: u64,
     /// The log's index has one entry for about this many bytes.
@@ -232,6 +238,9 @@ impl Config {
             bulk_bytes: 512 << 10,
             merge_after_batches: 100_000,
             cut_step_edits: 20_000,
+            deposit_bytes: 384 << 20,
+            release_edits: loft_wire::LONG_BACKLOG_EDITS,
+            release_us_per_edit: 50,
             segment_bytes: 16 << 20,
             index_step_bytes: 512 << 10,
             checkpoint_bytes: 64 << 20,
@@ -258,6 +267,7 @@ impl Config {
             ("request_timeout_us", self.request_timeout_us),
             ("digest_period_us", self.digest_period_us),
             ("cut_step_edits", self.cut_step_edits),
+            ("release_edits", self.release_edits as u64),
             ("segment_bytes", self.segment_bytes),
             ("checkpoint_step_bytes", self.checkpoint_step_bytes),
         ];

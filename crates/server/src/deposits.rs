@@ -3,17 +3,28 @@
 //! A **deposit** is a batch that holds edits in custody, with what they rest on. It is replicated like any batch, and the
 //! ledger keeps it, through checkpoints and patches, until a later batch **releases** it: that one has the edits as its own.
 //! Any server may make that. See journal/bugs/saving-unseen.md.
+//!
+//! From level 8 the ledger **merges** a connection's deposits that rest on the same things, and [packs](crate::packed) their edits.
 
-use std::collections::BTreeMap;
+use std::collections::btree_map::Entry as Slot;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use loft_layout::Edit;
 use loft_wire::{Last, Position, StreamId, Vector};
 use serde::{Deserialize, Serialize};
 
 use crate::CopyId;
 use crate::item::{ENTRY_BYTES, Entry};
+use crate::packed::{ByTime, PACK_BYTES, Packed, time_of};
 use crate::sequels::Sequels;
+
+/// So many deposits are merged at a time, once the first is no larger than the rest. An edit is then packed only a few times.
+const MERGED_AT_ONCE: usize = 4;
+/// More than that leaves of a queue's last pack.
+const MERGED_AT_THE_END: usize = 24;
 
 /// One connection: its server's run, and its id there.
 pub(crate) type Account = (u64, CopyId);
@@ -44,8 +55,19 @@ pub struct Deposit {
     pub(crate) after: Vector,
     /// The deposits that must be released first.
     pub(crate) follows: Vec<Slip>,
-    /// The edits, in causal order.
+    /// The edits, in causal order. A merged one has only each writer's last here.
     pub edits: Vec<Entry>,
+    /// Only a ledger has these, and [stores](Deposits::packs) them apart.
+    #[serde(skip)]
+    pub(crate) merged: Option<Merged>,
+}
+
+/// The deposits that one stands for. It has the place of the last.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Merged {
+    first_seq: u64,
+    /// Each with the number of its batch.
+    edits: Packed,
 }
 
 impl Custody {
@@ -60,35 +82,102 @@ impl Custody {
 impl Deposit {
     pub(crate) fn size_bytes(&self) -> usize {
         let entries = 1 + self.after.iter().len() / 2 + self.follows.len() + self.edits.len();
-        ENTRY_BYTES * entries + self.edits.iter().map(|edit| edit.bytes.len()).sum::<usize>()
+        let packed_bytes = self.merged.as_ref().map_or(0, |it| it.edits.bytes.len());
+        ENTRY_BYTES * entries + self.listed_bytes() + packed_bytes
+    }
+
+    fn listed_bytes(&self) -> usize {
+        self.edits.iter().map(|edit| edit.bytes.len()).sum()
+    }
+
+    /// The size of its edits, unpacked.
+    pub(crate) fn plain_bytes(&self) -> usize {
+        self.merged.as_ref().map_or_else(|| self.listed_bytes(), |it| it.edits.plain_bytes as usize)
+    }
+
+    /// How many edits it has.
+    pub(crate) fn count(&self) -> usize {
+        self.merged.as_ref().map_or(self.edits.len(), |it| it.edits.count as usize)
+    }
+
+    fn earliest_us(&self) -> Option<u64> {
+        let packed_us = self.merged.as_ref().map(|it| it.edits.earliest_us);
+        packed_us.or_else(|| self.edits.first().map(|it| time_of(&it.bytes)))
+    }
+
+    /// The first batch that it stands for, given its own.
+    pub(crate) fn first_seq(&self, seq: u64) -> u64 {
+        self.merged.as_ref().map_or(seq, |it| it.first_seq)
+    }
+
+    /// Its edits, each with the number of its batch, given its own.
+    fn numbered(&self, seq: u64) -> Vec<(u64, Bytes)> {
+        match &self.merged {
+            Some(merged) => merged.edits.open().unwrap_or_default(),
+            None => self.edits.iter().map(|it| (seq, it.bytes.clone())).collect(),
+        }
+    }
+
+    /// A merged one that rests on what this does.
+    fn with_edits(&self, numbered: Vec<(u64, Bytes)>) -> Arc<Self> {
+        let last = |(_, bytes): &(u64, Bytes)| {
+            Edit::heading(bytes).ok().map(|(writer, seq, _)| (writer.get(), (seq, bytes.clone())))
+        };
+        let lasts = BTreeMap::from_iter(numbered.iter().filter_map(last));
+        // Its bytes may be part of a larger buffer.
+        let entry =
+            |(writer, (seq, bytes)): (_, (_, Bytes))| Entry { writer, seq, bytes: bytes.to_vec().into() };
+        let first_seq = numbered.first().map_or(0, |it| it.0);
+        let merged = Some(Merged { first_seq, edits: Packed::of(numbered) });
+        Arc::new(Self { edits: lasts.into_iter().map(entry).collect(), merged, ..self.clone() })
+    }
+
+    /// Whether a later one of its queue, at `at`, is due whenever this is.
+    fn is_continued_by(&self, at: Position, later: &Self) -> bool {
+        let mut known = self.after.clone();
+        known.advance(at.stream, at.seq);
+        known.covers(&later.after)
+            && later.follows.iter().all(|(account, it)| (*account, it.stream) == (self.account, at.stream))
     }
 
     /// Each of its writers' last edit.
     pub(crate) fn lasts(&self) -> impl Iterator<Item = (u64, Last)> {
         let lasts = BTreeMap::from_iter(self.edits.iter().map(|edit| (edit.writer, edit)));
-        lasts.into_iter().map(|(writer, edit)| (writer, Last::of(edit.seq, time_of(edit), &edit.bytes)))
+        lasts
+            .into_iter()
+            .map(|(writer, edit)| (writer, Last::of(edit.seq, time_of(&edit.bytes), &edit.bytes)))
     }
 }
 
 /// The edits of some deposits, each once, and after all of them that its author had seen.
-pub fn edits_in_order<'a>(deposits: impl IntoIterator<Item = &'a Arc<Deposit>>) -> Vec<Entry> {
-    let mut edits = Vec::from_iter(deposits.into_iter().flat_map(|it| &it.edits).cloned());
-    edits.sort_by_cached_key(|it| (time_of(it), it.writer));
-    edits.dedup();
+pub fn edits_in_order<'a>(
+    deposits: impl IntoIterator<Item = &'a Arc<Deposit>>,
+) -> impl Iterator<Item = Bytes> {
+    let mut edits = by_time(deposits);
+    std::iter::from_fn(move || edits.pop_if(|_| true).map(|(_, edit)| edit))
+}
+
+pub(crate) fn by_time<'a>(deposits: impl IntoIterator<Item = &'a Arc<Deposit>>) -> ByTime {
+    let mut edits = ByTime::default();
+    for deposit in deposits {
+        match &deposit.merged {
+            Some(merged) => edits.add_packed(merged.edits.clone()),
+            None => deposit.edits.iter().for_each(|it| edits.add(it.bytes.clone())),
+        }
+    }
     edits
 }
 
-fn time_of(edit: &Entry) -> u64 {
-    Edit::heading(&edit.bytes).map_or(0, |(.., time_us)| time_us)
-}
+type Key = (Account, StreamId);
 
 /// The visible deposits that have yet to be released.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(from = "Listed", into = "Listed")]
 pub(crate) struct Deposits {
     /// None is empty.
-    queues: BTreeMap<(Account, StreamId), BTreeMap<u64, Arc<Deposit>>>,
+    queues: BTreeMap<Key, BTreeMap<u64, Arc<Deposit>>>,
     size_bytes: usize,
+    count: usize,
 }
 
 type Listed = Vec<(Position, Arc<Deposit>)>;
@@ -96,7 +185,7 @@ type Listed = Vec<(Position, Arc<Deposit>)>;
 impl From<Listed> for Deposits {
     fn from(listed: Listed) -> Self {
         let mut deposits = Self::default();
-        listed.into_iter().for_each(|(at, deposit)| deposits.apply(at, &Custody::Deposit(deposit)));
+        listed.into_iter().for_each(|(at, deposit)| deposits.insert(at, deposit));
         deposits
     }
 }
@@ -116,6 +205,26 @@ impl Deposits {
         self.size_bytes
     }
 
+    /// How many edits they have.
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
+    /// What is left out when these are encoded, for each in turn. It is empty if none is merged.
+    pub fn packs(&self) -> Vec<Option<&Merged>> {
+        let packs =
+            Vec::from_iter(self.queues.values().flat_map(BTreeMap::values).map(|it| it.merged.as_ref()));
+        if packs.iter().any(Option::is_some) { packs } else { Vec::new() }
+    }
+
+    /// Puts those back.
+    pub fn with_packs(self, packs: Vec<Option<Merged>>) -> Option<Self> {
+        let mut listed = Listed::from(self);
+        (listed.len() == packs.len()).then_some(())?;
+        listed.iter_mut().zip(packs).for_each(|((_, it), merged)| Arc::make_mut(it).merged = merged);
+        Some(listed.into())
+    }
+
     /// Those of each account and stream, in order.
     pub fn queues(&self) -> impl Iterator<Item = impl DoubleEndedIterator<Item = (Position, &Arc<Deposit>)>> {
         let queues = self.queues.iter();
@@ -123,12 +232,14 @@ impl Deposits {
     }
 
     pub fn has(&self, &(account, at): &Slip) -> bool {
-        self.queues.get(&(account, at.stream)).is_some_and(|queue| queue.contains_key(&at.seq))
+        let next = self.queues.get(&(account, at.stream)).and_then(|queue| queue.range(at.seq..).next());
+        next.is_some_and(|(&seq, it)| it.first_seq(seq) <= at.seq)
     }
 
     /// Whether any is among these batches.
     pub fn has_any_in(&self, vector: &Vector) -> bool {
-        self.queues().filter_map(|mut queue| queue.next()).any(|(at, _)| vector.get(at.stream) >= at.seq)
+        let mut firsts = self.queues().filter_map(|mut queue| queue.next());
+        firsts.any(|(at, it)| vector.get(at.stream) >= it.first_seq(at.seq))
     }
 
     pub fn has_edit_by(&self, writer: u64) -> bool {
@@ -137,40 +248,178 @@ impl Deposits {
 
     /// The time of the earliest edit.
     pub fn earliest_us(&self) -> Option<u64> {
-        self.queues().filter_map(|mut queue| queue.next()?.1.edits.first()).map(time_of).min()
+        self.queues().filter_map(|mut queue| queue.next()?.1.earliest_us()).min()
     }
 
     /// Takes a batch that has become visible.
-    pub fn apply(&mut self, at: Position, custody: &Custody) {
+    pub fn apply(&mut self, at: Position, custody: &Custody, may_merge: bool) {
         match custody {
             Custody::Deposit(deposit) => {
-                let queue = self.queues.entry((deposit.account, at.stream)).or_default();
-                if queue.insert(at.seq, deposit.clone()).is_none() {
-                    self.size_bytes += deposit.size_bytes();
+                self.insert(at, deposit.clone());
+                let own = (deposit.account, at.stream);
+                while may_merge && self.merge_last(own, MERGED_AT_ONCE, false).is_some() {}
+                // A queue that another follows has most likely ended.
+                let followed = deposit.follows.iter().map(|&(account, at)| (account, at.stream));
+                for key in followed.filter(|&key| may_merge && key != own) {
+                    (2..=MERGED_AT_THE_END).rev().find_map(|count| self.merge_last(key, count, true));
                 }
             }
-            Custody::Release { slips, .. } => slips.iter().for_each(|slip| self.release(slip)),
+            Custody::Release { slips, .. } => {
+                slips.iter().for_each(|&(account, at)| self.release((account, at.stream), at.seq));
+            }
         }
     }
 
     /// Becomes those of the union of two sets of batches. One that a set has and does not list is released.
     pub fn merge(&mut self, own_batches: &Vector, other: &Self, other_batches: &Vector) {
-        let mut kept = Listed::new();
-        for (one, rest, rest_batches) in [(&*self, other, other_batches), (other, &*self, own_batches)] {
-            let all = one.queues().flatten().map(|(at, it)| (at, it.clone()));
-            kept.extend(
-                all.filter(|(at, it)| rest_batches.get(at.stream) < at.seq || rest.has(&(it.account, *at))),
-            );
+        let own = std::mem::take(self);
+        let sides = [(&own, own_batches), (other, other_batches)];
+        for &key @ (_, stream) in BTreeSet::from_iter(own.queues.keys().chain(other.queues.keys())) {
+            let is_behind = usize::from(own_batches.get(stream) < other_batches.get(stream));
+            let ((ahead, _), (behind, behind_batches)) = (sides[is_behind], sides[1 - is_behind]);
+            for (&seq, deposit) in ahead.queues.get(&key).into_iter().flatten() {
+                self.insert(Position { stream, seq }, deposit.clone());
+            }
+            let first = behind.queues.get(&key).and_then(BTreeMap::first_key_value);
+            let released = first.map(|(&seq, it)| it.first_seq(seq).saturating_sub(1));
+            self.release(key, released.unwrap_or(behind_batches.get(stream)));
         }
-        *self = kept.into();
     }
 
-    fn release(&mut self, &(account, at): &Slip) {
-        let Some(queue) = self.queues.get_mut(&(account, at.stream)) else { return };
-        self.size_bytes -=
-            queue.extract_if(..=at.seq, |_, _| true).map(|(_, it)| it.size_bytes()).sum::<usize>();
+    fn insert(&mut self, at: Position, deposit: Arc<Deposit>) {
+        if let Slot::Vacant(slot) = self.queues.entry((deposit.account, at.stream)).or_default().entry(at.seq)
+        {
+            (self.size_bytes, self.count) =
+                (self.size_bytes + deposit.size_bytes(), self.count + deposit.count());
+            slot.insert(deposit);
+        }
+    }
+
+    fn remove(&mut self, key: Key, seqs: RangeInclusive<u64>) -> Vec<(u64, Arc<Deposit>)> {
+        let Some(queue) = self.queues.get_mut(&key) else { return Vec::new() };
+        let removed = Vec::from_iter(queue.extract_if(seqs, |_, _| true));
         if queue.is_empty() {
-            self.queues.remove(&(account, at.stream));
+            self.queues.remove(&key);
+        }
+        for (_, it) in &removed {
+            (self.size_bytes, self.count) = (self.size_bytes - it.size_bytes(), self.count - it.count());
+        }
+        removed
+    }
+
+    /// Merges the last so many of a queue, if they can be.
+    fn merge_last(&mut self, key @ (_, stream): Key, count: usize, has_ended: bool) -> Option<()> {
+        let last = Vec::from_iter(self.queues.get(&key)?.iter().rev().take(count));
+        let (&(&first_seq, first), later) = last.split_last().filter(|_| last.len() == count)?;
+        let (seq, later_bytes) = (*later[0].0, later.iter().map(|it| it.1.plain_bytes()).sum::<usize>());
+        let is_due = (has_ended || first.plain_bytes() <= later_bytes)
+            && (1..=PACK_BYTES.saturating_sub(later_bytes)).contains(&first.plain_bytes())
+            && later.iter().all(|&(&seq, it)| first.is_continued_by(Position { stream, seq }, it));
+        let parts = is_due.then(|| self.remove(key, first_seq..=seq))?;
+        let edits = parts.iter().flat_map(|(seq, it)| it.numbered(*seq)).collect();
+        self.insert(Position { stream, seq }, parts[0].1.with_edits(edits));
+        Some(())
+    }
+
+    /// Ends a queue's deposits up to a batch. Its releaser may have merged them otherwise.
+    fn release(&mut self, key @ (_, stream): Key, upto: u64) {
+        self.remove(key, 0..=upto);
+        let first = self.queues.get(&key).and_then(BTreeMap::first_key_value);
+        let Some((&seq, _)) = first.filter(|&(&seq, it)| it.first_seq(seq) <= upto) else { return };
+        for (_, deposit) in self.remove(key, seq..=seq) {
+            let left = deposit.numbered(seq).into_iter().filter(|(seq, _)| *seq > upto).collect();
+            self.insert(Position { stream, seq }, deposit.with_edits(left));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ledger::Ledger;
+    use crate::packed::tests::edit;
+    use crate::stored::{decode, encode};
+
+    const STREAM: StreamId = StreamId { server: 1, run: 2 };
+
+    fn at(seq: u64) -> Position {
+        Position { stream: STREAM, seq }
+    }
+
+    /// Two connections take turns.
+    fn deposit(seq: u64) -> Custody {
+        let (account, writer) = ((2, seq % 2), 1 + seq % 2);
+        Custody::Deposit(Arc::new(Deposit {
+            account,
+            after: Vector::from_iter([
+                at(seq - 1),
+                Position { stream: StreamId { server: 3, run: 4 }, seq: 9 },
+            ]),
+            follows: Vec::from_iter(seq.checked_sub(2).map(|it| (account, at(it)))),
+            edits: vec![Entry { writer, seq, bytes: edit(writer, seq, seq, 2) }],
+            merged: None,
+        }))
+    }
+
+    /// Those of so many batches, of which one connection's are released up to some.
+    fn after(batches: u64, released: u64, may_merge: bool) -> Deposits {
+        let mut all = Deposits::default();
+        (1..=batches).for_each(|seq| all.apply(at(seq), &deposit(seq), may_merge));
+        all.release(((2, 0), STREAM), released.min(batches));
+        all
+    }
+
+    fn account_of(all: &Deposits) -> impl PartialEq + std::fmt::Debug + use<> {
+        let edits = Vec::from_iter(edits_in_order(all.queues().flatten().map(|it| it.1)));
+        let slips = Vec::from_iter((1..=200).filter(|&seq| all.has(&((2, seq % 2), at(seq)))));
+        let lasts = Vec::from_iter(all.queues().flat_map(|mut queue| queue.next_back().unwrap().1.lasts()));
+        let firsts = (0..200).find(|&seq| all.has_any_in(&Vector::from_iter([at(seq)])));
+        (edits, slips, lasts, firsts, all.count(), all.earliest_us())
+    }
+
+    #[test]
+    fn merged_deposits_are_released_and_patched_as_single_ones_are() {
+        let cases = [(0, 0), (7, 0), (30, 30), (90, 14), (91, 60), (200, 0), (200, 150)];
+        for ((batches, released), (others, other_released)) in
+            cases.iter().flat_map(|&a| cases.map(|b| (a, b)))
+        {
+            let mut merged = after(batches, released, true);
+            let [own, their] = [batches, others].map(|seq| Vector::from_iter([at(seq)]));
+            merged.merge(&own, &after(others, other_released, true), &their);
+            let single = after(batches.max(others), released.max(other_released), false);
+            assert_eq!(account_of(&merged), account_of(&single));
+        }
+        assert!(after(200, 0, true).size_bytes() * 5 < after(200, 0, false).size_bytes());
+    }
+
+    #[test]
+    fn one_that_rests_on_more_is_not_merged_into_those_before_it() {
+        let rests_on_more: [fn(&mut Deposit); 2] =
+            [|it| it.after.rulings = 1, |it| it.follows.push(((5, 5), at(1)))];
+        for change in rests_on_more {
+            let (mut all, Custody::Deposit(mut last)) = (after(6, 0, true), deposit(7)) else { panic!() };
+            change(Arc::make_mut(&mut last));
+            all.apply(at(7), &Custody::Deposit(last), true);
+            assert!(all.packs().is_empty() && !after(7, 0, true).packs().is_empty());
+        }
+    }
+
+    #[test]
+    fn a_queue_that_another_follows_is_merged_whole() {
+        let (mut all, Custody::Deposit(mut next)) = (after(190, 190, true), deposit(191)) else { panic!() };
+        assert!(all.queues().flatten().count() > 2);
+        Arc::make_mut(&mut next).account = (2, 9);
+        all.apply(at(191), &Custody::Deposit(next), true);
+        assert_eq!((all.queues().flatten().count(), all.count()), (2, 96));
+    }
+
+    #[test]
+    fn a_ledger_keeps_its_deposits_in_either_form() {
+        for may_merge in [false, true] {
+            let stored = encode(&Ledger { deposits: after(50, 8, may_merge), ..Ledger::default() });
+            let deposits = decode::<Ledger>(&stored).unwrap().deposits;
+            assert_eq!(account_of(&deposits), account_of(&after(50, 8, false)));
+            assert_eq!(deposits.size_bytes(), after(50, 8, may_merge).size_bytes());
         }
     }
 }

@@ -129,7 +129,8 @@ impl Ledger {
                 let at = Position { stream: batch.stream, seq: batch.seq };
                 let mut is_doubtful =
                     matches!(batch.custody, Some(Custody::Release { has_orphans: true, .. }));
-                batch.custody.iter().for_each(|custody| self.deposits.apply(at, custody));
+                let may_merge = self.rulings.register.level() >= Some(Level::MERGED_DEPOSITS);
+                batch.custody.iter().for_each(|custody| self.deposits.apply(at, custody, may_merge));
                 let new = batch.edits.iter().filter(|edit| {
                     let (is_new, is_sign) = self.doubts.examine(&mut self.writers, prints, at, edit);
                     is_doubtful |= is_sign;

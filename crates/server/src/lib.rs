@@ -50,6 +50,7 @@ mod line;
 mod members;
 mod message;
 mod pace;
+mod packed;
 mod packing;
 mod peers;
 mod recent;

@@ -114,9 +114,23 @@ pub struct Status {
     /// While settlement waits, how long its disk has room for edits at their recent rate.
     #[serde(default)]
     pub room_left_us: Option<u64>,
+    /// The edits that are saved and cannot be shown yet, or wait their turn.
+    #[serde(default)]
+    pub unseen_edits: u64,
+    /// The memory that those take.
+    #[serde(default)]
+    pub unseen_bytes: u64,
+    /// The most that they may take, past which no more are saved.
+    #[serde(default)]
+    pub unseen_room_bytes: u64,
 }
 
 impl Status {
+    /// How much of their room the unseen edits take.
+    pub fn unseen_percent(&self) -> u64 {
+        100 * self.unseen_bytes / self.unseen_room_bytes.max(1)
+    }
+
     /// Whether it is in touch with a peer, by any route.
     pub fn reaches(&self, peer: usize) -> bool {
         self.reachable.contains(&peer) || self.routed.contains(&peer)

@@ -159,8 +159,8 @@ fn decode_first<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), String>
     }
 }
 
-/// A ledger, in a form that is level 6's unless it has deposits or sequels, and level 7's unless it has stragglers. Those follow
-/// its time, which is then out of that level's range.
+/// A ledger, in a form that is level 6's unless it has deposits or sequels, and level 7's unless it has stragglers or merged
+/// deposits. Those follow its time, which is then out of that level's range.
 mod stored_ledger {
     use serde::de::{Error, SeqAccess, Visitor};
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -172,6 +172,7 @@ mod stored_ledger {
 
     const HAS_DEPOSITS: u64 = 1 << 62;
     const HAS_STRAGGLERS: u64 = 2 * HAS_DEPOSITS;
+    const HAS_PACKS: u64 = 3 * HAS_DEPOSITS;
 
     #[derive(Default)]
     struct TimeAndDeposits(u64, (Deposits, Sequels), Stragglers);
@@ -181,7 +182,12 @@ mod stored_ledger {
             let Self { vector, latest_us, writers, settling, rulings, doubts, deposits, sequels, stragglers } =
                 self;
             let rest = (writers, settling, rulings, doubts);
+            let packs = deposits.packs();
             match deposits.is_empty() && sequels.is_empty() {
+                _ if !packs.is_empty() => {
+                    (vector, (latest_us + HAS_PACKS, (deposits, packs, sequels, stragglers)), rest)
+                        .serialize(serializer)
+                }
                 _ if !stragglers.is_empty() => {
                     (vector, (latest_us + HAS_STRAGGLERS, (deposits, sequels, stragglers)), rest)
                         .serialize(serializer)
@@ -224,6 +230,12 @@ mod stored_ledger {
                 Some((1, time_us)) => Ok(Self(time_us, parts.next_element()?.unwrap_or(self.1), self.2)),
                 Some((2, time_us)) => {
                     let (deposits, sequels, stragglers) = parts.next_element()?.unwrap_or_default();
+                    Ok(Self(time_us, (deposits, sequels), stragglers))
+                }
+                Some((3, time_us)) => {
+                    let (deposits, packs, sequels, stragglers) = parts.next_element()?.unwrap_or_default();
+                    let deposits = Deposits::with_packs(deposits, packs);
+                    let deposits = deposits.ok_or_else(|| Error::custom("deposits lack their edits"))?;
                     Ok(Self(time_us, (deposits, sequels), stragglers))
                 }
                 _ => Err(Error::custom("a time is out of range")),

@@ -4,7 +4,7 @@
 //! time of its end, and their copies may send them again then, so the steps would have passed them. A cut that has a release
 //! therefore says where its **stragglers** are, and trailing copies read those first. See journal/deposits-behind-the-steps.md.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use loft_layout::Edit;
 use loft_wire::{Position, StreamId, Vector};
@@ -21,22 +21,8 @@ pub(crate) fn straggling_us(edit: &[u8], batch_us: u64) -> Option<u64> {
     Edit::heading(edit).ok().map(|(.., time_us)| time_us).filter(|&time_us| straggles(time_us, batch_us))
 }
 
-fn straggles(time_us: u64, batch_us: u64) -> bool {
+pub(crate) fn straggles(time_us: u64, batch_us: u64) -> bool {
     time_us.saturating_add(LATE_US) <= batch_us
-}
-
-/// The stragglers that have been read, by their times.
-#[derive(Default)]
-pub(crate) struct Scouted(pub BTreeSet<(u64, Vec<u8>)>);
-
-impl Scouted {
-    /// Takes out those that are due once the batches up to a time have been read. All that they follow has then been too.
-    pub fn take_due(&mut self, batch_us: u64) -> impl Iterator<Item = Vec<u8>> {
-        std::iter::from_fn(move || {
-            self.0.first().filter(|(time_us, _)| straggles(*time_us, batch_us))?;
-            self.0.pop_first().map(|(_, edit)| edit)
-        })
-    }
 }
 
 /// A stream's batches after one, up to another.

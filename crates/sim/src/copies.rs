@@ -109,6 +109,7 @@ impl World<'_> {
         config.relays = self.relays_at(site).len();
         config.journal = folder.is_some();
         config.early_wait_us = EARLY_WAIT_US;
+        config.long_backlog_edits = self.scenario.server.release_edits;
         config.has_users_inbox = seed % 3 > 0;
         config.send_unstored = config.seed.is_multiple_of(2);
         config.check_interval_us = self.dice.of(Topic::Person(copy)).pick(&[0, SECOND]);

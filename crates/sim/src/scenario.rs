@@ -155,6 +155,7 @@ fn server_config(dice: &mut Dice, sites: Vec<usize>) -> Config {
         ..usual
     };
     Config {
+        release_edits: sizes.release_edits.min(sizes.cut_step_edits as usize),
         tick_us: 25 * MS,
         report_interval_us: dice.pick(&[50 * MS, 100 * MS, 100 * MS]),
         request_timeout_us: dice.pick(&[100 * MS, 300 * MS]),

@@ -72,6 +72,12 @@ pub const MAX_HELLO_WRITERS: usize = 1024;
 pub const HEARTBEAT_US: u64 = 30_000;
 /// Why a node that is alive and serving does not get on with a copy.
 pub const LACKS_EDITS: &str = "the server lacks edits that this copy has seen";
+/// Why a server takes no deposits from a copy that has no need of them.
+pub const CAN_SERVE: &str = "the server can serve this copy";
+/// Why it takes none from any.
+pub const NO_ROOM_FOR_DEPOSITS: &str = "the servers hold their limit of edits that cannot be shown yet";
+/// A copy that has deposited more edits than this leaves it to the servers to release them, and does not send them again.
+pub const LONG_BACKLOG_EDITS: usize = 2_000;
 /// The latest date that a clock shows, and the furthest that an edit can push the cluster's time.
 pub const MAX_TIME_US: u64 = 1 << 52;
 /// The latest that the time can run on to from there. Times must be exact as JavaScript numbers, with room to count on.

@@ -85,6 +85,8 @@ pub enum Fault {
     LastingAbsence,
     /// Every machine of one rack is down, at one site or at each. It needs `-- --machines N --racks K`
     LastingKillRack,
+    /// A site is cut off and then killed, and a client there saves a long backlog unseen. Any three sites or more will do
+    LastingUnseen,
 }
 
 impl Fault {

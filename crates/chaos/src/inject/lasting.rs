@@ -5,7 +5,7 @@ use std::fs;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use anyhow::{Context, Result};
-use rand::seq::SliceRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::Value;
@@ -21,6 +21,8 @@ use crate::workload::Action;
 
 /// Progress counts only after this long: once servers have noticed the fault, and what was under way has drained.
 pub(super) const ONSET_MS: u64 = 3000;
+/// More than a copy sends again by itself, so that the servers must release them.
+const UNSEEN_EDITS: u64 = 2_500;
 
 /// An outage, and what to say of it, unless the cluster cannot have it.
 type Drawn<'a> = Option<(Outage<'a>, String)>;
@@ -35,6 +37,10 @@ impl Injector<'_> {
         for fault in deck.into_iter().take_while(|_| !interrupted.load(SeqCst)) {
             if fault == Fault::LastingAbsence {
                 self.outlast_absence(&roster, &mut rng)?;
+                continue;
+            }
+            if fault == Fault::LastingUnseen {
+                self.save_unseen(&roster, &mut rng).with_context(|| format!("under {fault}"))?;
                 continue;
             }
             let draw = if fault == Fault::LastingKillRack { Self::draw_rack } else { Self::draw_on_grid };
@@ -77,6 +83,33 @@ impl Injector<'_> {
         let outage = Outage::of_rack(roster, machine, rng.random());
         let dead = names(&[&outage.down[..], &outage.beside].concat()).join(" ");
         Ok(Some((outage, format!("{dead}, with {arbiter} as the arbiter"))))
+    }
+
+    fn save_unseen(&self, roster: &Roster, rng: &mut ChaCha8Rng) -> Result<()> {
+        let (fault, sites) = (Fault::LastingUnseen, roster.sites());
+        let Some(site) = sites.choose(rng).filter(|_| sites.len() > 2).map(String::as_str) else {
+            return Ok(());
+        };
+        self.wait_until_whole()?;
+        let mut copy = Session::open(self.stage, &Seat::at(site))?;
+        let others = sites.iter().map(String::as_str).filter(|&other| other != site);
+        let links = others.flat_map(|other| [(site, other), (other, site)]).collect();
+        let mut outage = Outage { links, ..Outage::default() };
+        self.announce(fault, format!("site {site}"));
+        self.bring_about(&outage)?;
+        insist(self.stage.patience, || {
+            Ok(copy.save(Action::Mark)?.then_some(()).ok_or(format!("site {site} saves nothing alone")))
+        })?;
+        outage.down = roster.servers_at(site);
+        self.bring_about(&outage)?;
+        (1..UNSEEN_EDITS).try_for_each(|_| copy.edit(Action::Mark))?;
+        copy.save(Action::Mark)?;
+        self.wait_for_status(|status| {
+            servers(status).any(|it| it["server"]["unseen_edits"].as_u64() >= Some(UNSEEN_EDITS))
+        })?;
+        self.end(&outage)?;
+        self.stage.recorder.record(Event::Healed { kind: fault.to_string() });
+        copy.have_judged().and_then(|()| copy.sync(None))
     }
 
     pub(super) fn bring_about(&self, outage: &Outage) -> Result<()> {

@@ -35,6 +35,8 @@ pub struct Consensus {
     phase: Phase,
     is_new: bool,
     round: Option<Round>,
+    /// The site that it may rejoin without.
+    forgone: Option<usize>,
     /// The last entry that each server has said that it holds.
     holders: Vec<EntryId>,
     ticked_us: u64,
@@ -92,6 +94,7 @@ impl Consensus {
             phase: if is_kept { Phase::Voting } else { Phase::Asking },
             is_new,
             round: None,
+            forgone: None,
             ticked_us: now_us,
             ticks: 0,
             next_ask_tick: 0,
@@ -180,6 +183,12 @@ impl Consensus {
             self.ask_one(peer);
             self.replica.ping();
         }
+    }
+
+    /// Takes an administrator's word that a site is [lost for good](crate::rejoin). It holds until this server has rejoined.
+    pub fn forgo(&mut self, site: usize) {
+        self.forgone = Some(site).filter(|_| !self.is_voting());
+        self.advance_phase();
     }
 
     /// The next thing for the caller to do.

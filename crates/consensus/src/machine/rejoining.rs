@@ -95,7 +95,7 @@ impl Consensus {
         let own = self.report();
         if let Some(round) = &mut self.round {
             round.note(self.me, own);
-            if let Some((term, floor)) = round.outcome(&self.sites, self.me) {
+            if let Some((term, floor)) = round.outcome(&self.sites, self.me, self.forgone) {
                 self.replica.abstain_through(term);
                 (self.phase, self.round) = (Phase::Behind { floor }, None);
                 self.next_ask_tick = self.ticks + REPEAT_ROUND_TICKS;
@@ -106,7 +106,7 @@ impl Consensus {
             (self.phase, self.round) = (Phase::Saving { ticket: self.replica.outbox.issued() }, None);
         }
         if matches!(self.phase, Phase::Saving { ticket } if self.replica.outbox.synced() >= ticket) {
-            (self.phase, self.is_new) = (Phase::Voting, false);
+            (self.phase, self.is_new, self.forgone) = (Phase::Voting, false, None);
         }
     }
 }

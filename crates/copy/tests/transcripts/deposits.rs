@@ -110,3 +110,41 @@ fn waiting_for_their_receipts_does_not_keep_the_folder_from_opening_with_them() 
     assert_eq!(open_apart(&mut script, 2), ["opens apart", "ready"]);
     assert_eq!(script.mm("Own.x"), 5);
 }
+
+/// It has deposited three edits, which are a long backlog if two are the most that it sends again.
+fn depositing(long_backlog_edits: usize) -> Script {
+    let mut script = Script::open(|config| config.long_backlog_edits = long_backlog_edits);
+    script.hang_up();
+    (1..=3).for_each(|mm| script.set("A.x", mm));
+    assert_eq!(script.take_deposits().len(), 3);
+    script.take_transcript();
+    script
+}
+
+fn refusal(cause: &str) -> [ToCopy; 1] {
+    [ToCopy::Error { kind: loft_wire::ErrorKind::Unavailable, message: cause.into() }]
+}
+
+#[test]
+fn a_copy_with_a_long_backlog_dials_no_node_until_a_server_says_that_it_is_released() {
+    let has_dialled = |script: &mut Script| script.take_transcript().iter().any(|it| it.starts_with("dial"));
+    let mut short = depositing(3);
+    short.idle_ms(500);
+    assert!(has_dialled(&mut short));
+    let mut long = depositing(2);
+    long.idle_ms(10_000);
+    assert!(!has_dialled(&mut long));
+    long.takes_deposits = false;
+    long.receive(refusal(loft_wire::CAN_SERVE));
+    assert!(has_dialled(&mut long));
+}
+
+#[test]
+fn a_copy_says_so_if_the_servers_have_no_room_for_its_deposits() {
+    let mut script = depositing(2);
+    script.receive(refusal(loft_wire::NO_ROOM_FOR_DEPOSITS));
+    script.set("A.x", 4);
+    script.wait_ms(30_000);
+    let told = Vec::from_iter(script.take_transcript().into_iter().filter(|it| it.contains("not saving")));
+    assert!(matches!(&told[..], [cause] if cause.ends_with(loft_wire::NO_ROOM_FOR_DEPOSITS)), "{told:?}");
+}

@@ -21,6 +21,7 @@ use tokio::time::{Instant, timeout_at};
 use super::Input;
 use super::answers::Answers;
 use super::requests::{Asked, Outcome, Requests};
+use super::rescue::{self, News, Rescue};
 use super::successor::Handover;
 use super::withheld::Withheld;
 use super::without::{self, Foreseen, Goal, is_passing};
@@ -138,13 +139,16 @@ pub struct Session {
     refusal: String,
     /// Whether something has happened that a newer program may be the answer to.
     wants_successor: bool,
+    rescue: Rescue,
+    /// A `sync` that only the reloaded copy can answer.
+    unanswered: Option<String>,
 }
 
 impl Session {
-    pub fn new(client: Client, journal: bool, owed: Owed) -> Self {
+    pub fn new(client: Client, rescue: Rescue, owed: Owed) -> Self {
         Session {
             client,
-            answers: Answers::new(journal),
+            answers: Answers::new(rescue.dir.is_some()),
             withheld: Withheld(owed.withheld.into_iter().collect()),
             requests: Requests::new(owed.requests),
             unconfirmed_names: owed.unconfirmed_names.into_iter().collect(),
@@ -156,6 +160,8 @@ impl Session {
             lost: false,
             refusal: String::new(),
             wants_successor: false,
+            rescue,
+            unanswered: None,
         }
     }
 
@@ -167,6 +173,7 @@ impl Session {
         let ready = ready.optional("as_of", as_of);
         self.answers
             .print(ready.optional("set_aside", Some(self.client.set_aside()).filter(|&edits| edits > 0)))?;
+        self.client.rescued().map_or(Ok(()), |path| self.answers.print(rescue::announce(path)))?;
         for event in self.client.take_saved_before_opening() {
             if matches!(event, Event::Saved { writer, seq, .. } if self.requests.has_inherited((writer, seq)))
             {
@@ -179,13 +186,15 @@ impl Session {
             self.catch_up(linger).await?;
         }
         let rest = loop {
-            if std::mem::take(&mut self.wants_successor) && self.make_way(linger).await? {
+            if self.rescue.is_done
+                || std::mem::take(&mut self.wants_successor) && self.make_way(linger).await?
+            {
                 break Some(input);
             }
             self.answers.flush()?;
             tokio::select! {
                 biased;
-                event = self.client.next() => self.report_all(event?)?,
+                news = self.rescue.next(&mut self.client) => self.take(news?)?,
                 line = input.recv(), if !self.answers.is_full() => match line {
                     Some(line) => self.handle(line).await?,
                     None => break None,
@@ -207,7 +216,11 @@ impl Session {
             withheld: self.withheld.0.into_iter().collect(),
             unconfirmed_names: self.unconfirmed_names.into_iter().collect(),
         };
-        let rest = rest.map(|input| (Handover { client: self.client.handover(), owed }, input));
+        let rest = rest.map(|input| {
+            let mut client = self.client.handover();
+            client.starts_afresh = self.rescue.is_done;
+            (Handover { client, owed, unanswered: self.unanswered }, input)
+        });
         self.client.close().await?;
         Ok(Ended { unsaved, handed_back: self.handed_back, rest })
     }
@@ -233,16 +246,24 @@ impl Session {
         let deadline = limit.and_then(|limit| Instant::now().checked_add(limit));
         while !done(self) {
             self.answers.flush()?;
-            let event = match deadline {
-                None => self.client.next().await,
-                Some(deadline) => match timeout_at(deadline, self.client.next()).await {
-                    Ok(event) => event,
+            let next = self.rescue.next(&mut self.client);
+            let news = match deadline {
+                None => next.await,
+                Some(deadline) => match timeout_at(deadline, next).await {
+                    Ok(news) => news,
                     Err(_) => return Ok(false),
                 },
             };
-            self.report_all(event?)?;
+            self.take(news?)?;
         }
         Ok(true)
+    }
+
+    fn take(&mut self, news: News) -> Result<()> {
+        match news {
+            News::Event(event) => self.report_all(event),
+            News::Rescued(line) => Ok(self.answers.print(line)?),
+        }
     }
 
     async fn handle(&mut self, line: Result<String, FormatError>) -> Result<()> {
@@ -322,6 +343,10 @@ impl Session {
                     false => self.sync_without(&without, limit).await?,
                 };
                 match outcome {
+                    None if self.rescue.is_done => {
+                        self.unanswered = line.ok();
+                        return Ok(());
+                    }
                     None => event::plain("timeout", id),
                     Some(Err(error)) => event::plain("refused", id)
                         .field("reason", "without")
@@ -347,7 +372,10 @@ impl Session {
         let is_online = self.online;
         let remote =
             async move { if is_online { Remote::open(cluster, Some(site)).await.ok() } else { None } };
-        without.explaining_by(remote, self.run_until(limit, |session| session.synced >= wanted)).await
+        without
+            .explaining_by(remote, self.run_until(limit, |it| it.synced >= wanted || it.rescue.is_done))
+            .await?;
+        Ok(self.synced >= wanted)
     }
 
     /// Gives nothing if the limit comes first, and else what the copy lacks, or why it cannot do without that.
@@ -357,7 +385,11 @@ impl Session {
         limit: Option<Duration>,
     ) -> Result<Option<Result<Absence>>> {
         let deadline = limit.and_then(|limit| Instant::now().checked_add(limit));
-        while self.look_until(deadline, |it| it.online && it.client.unsaved() == 0).await? {
+        while self
+            .look_until(deadline, |it| it.online && it.client.unsaved() == 0 || it.rescue.is_done)
+            .await?
+            && !self.rescue.is_done
+        {
             let (cluster, site) = self.client.whereabouts();
             let asking = tokio::spawn(without::ask(cluster, site, without.clone()));
             if !self.look_until(deadline, |_| asking.is_finished()).await? {
@@ -430,6 +462,7 @@ impl Session {
     }
 
     fn report(&mut self, event: Event) -> std::io::Result<()> {
+        self.rescue.hear(&self.client, &event);
         for lines in self.withheld.take_due(self.client.layout()) {
             lines.lines().try_for_each(|line| self.answers.print_line(line.into()))?;
         }

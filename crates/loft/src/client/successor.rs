@@ -2,6 +2,7 @@
 //!
 //! That is started with the same arguments, and opens as after a restart on a folder. The first line of its input has all
 //! that a folder would not, and what one would if there is none. So the script sees one run.
+//! A copy that shows edits which the cluster has lost reloads in the same way.
 
 use std::io::{BufRead, BufReader, Write};
 use std::process::{Command, ExitCode, Stdio};
@@ -20,6 +21,9 @@ const VARIABLE: &str = "LOFT_HANDOVER";
 pub struct Handover {
     pub client: loft_client::Handover,
     pub owed: Owed,
+    /// A request that has been read, and is for the successor to answer.
+    #[serde(skip)]
+    pub unanswered: Option<String>,
 }
 
 /// The program that this one goes on for.
@@ -62,7 +66,10 @@ pub fn run(handover: Handover, mut input: Input) -> Result<ExitCode> {
         // A line that could not be read is passed on as its error, which is refused in its turn.
         let rest =
             std::iter::from_fn(|| input.blocking_recv()).map(|it| it.unwrap_or_else(|it| it.to_string()));
-        std::iter::once(first).chain(rest).try_for_each(|line| requests.write_all((line + "\n").as_bytes()))
+        std::iter::once(first)
+            .chain(handover.unanswered)
+            .chain(rest)
+            .try_for_each(|line| requests.write_all((line + "\n").as_bytes()))
     });
     for event in BufReader::new(successor.stdout.take().expect("it is piped")).lines().skip(1) {
         writeln!(std::io::stdout(), "{}", event?)?;

@@ -132,11 +132,47 @@ impl Session {
             2 * there.iter().filter(|(_, answer)| is_serving(answer)).count() < there.len().max(1),
             "most of site {site}'s servers are up, and may be saving edits"
         );
+        self.elect_without(site).await?;
         self.ask("roster/abandon", site).await?;
         self.retire_withdrawn().await?;
         println!("Site {site} is taken out, and nothing waits for it.");
         self.mention_file();
         Ok(())
+    }
+
+    /// Servers that have restarted since the site was lost would wait for it before they vote.
+    async fn elect_without(&self, site: &str) -> Result<()> {
+        self.roster.abandon(site)?;
+        let patience = if self.wake().await? { WAKING_TIMEOUT } else { ELECTION_TIMEOUT };
+        let (mut progress, deadline) = (Progress::default(), Instant::now() + patience);
+        loop {
+            let survey = self.survey().await?;
+            if arbiter_in(&survey).is_some() {
+                return Ok(());
+            }
+            let rest =
+                || survey.iter().filter(|(node, _)| node.site != site && !self.roster.is_missing(&node.name));
+            let silent = Vec::from_iter(rest().filter(|(_, it)| it.is_err()).map(|(node, _)| &*node.name));
+            ensure!(
+                silent.is_empty() || Instant::now() < deadline,
+                "the cluster has no arbiter, and needs every server of the other sites to choose one: start {}, if \
+                 need be on empty folders",
+                silent.join(", ")
+            );
+            let is_waiting = |it: &NodeStatus| it.server.as_ref().is_some_and(|it| !it.voting);
+            for (node, _) in rest().filter(|(_, it)| silent.is_empty() && it.as_ref().is_ok_and(is_waiting)) {
+                let call =
+                    |node: loft_link::Endpoint| node.post("roster/forgo").json(site).timeout(CALL_TIMEOUT);
+                self.only(node)?.call(None, call).await?;
+            }
+            ensure!(
+                Instant::now() < deadline + WAKING_TIMEOUT,
+                "the other sites have chosen no arbiter; see `loft status`"
+            );
+            progress
+                .pause(format!("waiting for the other sites to choose an arbiter without site {site}"))
+                .await;
+        }
     }
 
     /// Waits while the arbiter's voters hand over, which takes an election.

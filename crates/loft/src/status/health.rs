@@ -130,6 +130,10 @@ impl Survey<'_> {
             server.awaits.clone(),
             server.over_budget.then(|| "its data folder is past its disk budget".into()),
             server.room_left_us.map(room_left),
+            (server.unseen_edits > loft_wire::LONG_BACKLOG_EDITS as u64 || server.unseen_percent() > 0).then(|| {
+                let (edits, percent) = (server.unseen_edits, server.unseen_percent());
+                format!("{edits} unseen edits wait to be shown, in {percent}% of the room past which no more are saved")
+            }),
             status.fullness.as_ref().map(fullness),
         ])
     }

@@ -277,6 +277,38 @@ fn a_site_is_abandoned_only_once_it_is_down_and_then_holds_nothing_up() {
 }
 
 #[test]
+fn a_site_is_abandoned_after_the_rest_have_restarted_and_a_copy_that_saw_its_last_edit_keeps_that_in_a_file()
+{
+    let mut cluster = Cluster::start(&["--servers", "1"]);
+    let (mut administrator, dir) = (Administrator::of(&cluster.path()), cluster.dir().join("copy"));
+    let mut witness = Copy::open_with(&cluster.path(), "c", &["--dir", dir.to_str().unwrap()]);
+    witness.save_box("Kept", 1);
+    witness.sync();
+    let mut colleague = cluster.copy_of("c-1");
+    ["a-1", "b-1"].into_iter().for_each(|name| cluster.kill(name));
+    colleague.save_box("Lost", 2);
+    eventually("it has seen that", || witness.get("Lost.x") == 2);
+    drop(colleague);
+    cluster.kill("c-1");
+    cluster.restart("a-1");
+    refuses(&mut administrator, "cluster abandon-site c", "any verdict");
+    refuses(&mut administrator, "cluster abandon-site c --yes", "start b-1");
+    cluster.restart("b-1");
+    eventually("both have started", || {
+        ["a-1", "b-1"].iter().all(|it| cluster.status_of(it)["server"].is_object())
+    });
+    administrator.run("cluster abandon-site c --yes");
+    assert_eq!(administrator.names(), "a-1 b-1");
+
+    witness.sync();
+    let rescued = std::fs::read_to_string(witness.hear("rescued")["path"].as_str().unwrap()).unwrap();
+    assert!(rescued.contains(r#""shape":"Lost""#), "{rescued}");
+    assert_eq!([witness.get("Kept.x"), witness.get("Lost.x")], [1.into(), Value::Null]);
+    witness.save_box("Next", 3);
+    assert_eq!(cluster.copy("a").sync().get("Next.x"), 3);
+}
+
+#[test]
 fn most_of_a_lone_sites_disks_refill_from_the_last_when_an_administrator_says_so() {
     let mut cluster = Cluster::start(&["--sites", "1"]);
     let mut administrator = Administrator::of(&cluster.path());

@@ -85,7 +85,7 @@ pub(crate) async fn goal_without(node: &Arc<Node>, sites: &[String]) -> Result<(
 
 /// What a layout lacks that has all that was found.
 pub(crate) fn describe(node: &Node, found: &Found, layout: &Layout) -> Absence {
-    let edits = edits_in_order(&found.unseen).into_iter().filter_map(|it| Edit::decode(&it.bytes).ok());
+    let edits = edits_in_order(&found.unseen).filter_map(|it| Edit::decode(&it).ok());
     let (mut made, mut by_user) = (BTreeMap::new(), BTreeMap::<String, (usize, BTreeSet<Id>)>::new());
     for edit in edits.filter(|edit| edit.seq > layout.last_seq(edit.writer)) {
         let (count, shapes) = by_user.entry(node.gate.name_of_writer(edit.writer.get())).or_default();

@@ -163,7 +163,7 @@ async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Respons
             }
             past => past,
         };
-        let unseen = edits_in_order(&deposits).into_iter().map(|it| Edit::decode(&it.bytes));
+        let unseen = edits_in_order(&deposits).map(|it| Edit::decode(&it));
         let unseen = unseen.collect::<Result<Vec<_>, _>>().map_err(io::Error::other)?;
         let unseen = super::unseen::keep(&mut layout, unseen, unsettled_us).map_err(io::Error::other)?;
         layout.solve();

@@ -272,6 +272,7 @@ impl Copies {
         match item {
             Item::Batch(batch) => {
                 self.duties.intake.pace.count(cx.now_us(), batch.edits.len());
+                self.releaser.show(cx, batch);
                 let at = Position { stream: batch.stream, seq: batch.seq };
                 if let Some(Custody::Deposit(deposit)) = &batch.custody
                     && let Some(receipt) = self.duties.teller.show(cx, at, deposit)

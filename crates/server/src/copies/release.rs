@@ -1,24 +1,27 @@
 //! Releasing [deposits](crate::deposits) into this server's stream.
 //!
 //! A deposit is due once all that it rests on is visible. The server that saved it goes first. Others follow in turn, and an
-//! edit that two release is a resent one.
+//! edit that two release is a resent one. After a large release, its server is the **keeper** for a moment, and alone releases
+//! all that is due. It keeps to a pace, and waits for the other sites to show what it has released.
 //!
 //! No edit is ever left out. What a deposit lacks once every site has answered is lost, or was made up. An **orphan** follows
 //! or names such an edit, and is applied as if what that made had been deleted. A copy may yet bring the lost edit, and then
 //! the order matters. So an orphan raises a [doubt](crate::forks), and every layout comes to what the trailing copies have.
 //! Its removals are made again by [sequels](crate::sequels).
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use loft_wire::{Last, Position, Vector, Writers};
 
 use super::intake::{Intake, Vetted, vet};
 use super::sync::Inquiry;
+use crate::Notice;
 use crate::context::Context;
-use crate::deposits::{Custody, Deposit, Slip, edits_in_order};
+use crate::deposits::{Custody, Deposit, Slip, by_time};
+use crate::item::{Batch, ENTRY_BYTES};
+use crate::packed::ByTime;
 use crate::sequels::Sequels;
-use crate::{Entry, Notice};
 
 /// Nothing is added to a release of this size.
 const RELEASE_BYTES: usize = 256 << 10;
@@ -28,8 +31,13 @@ type Lot<'a> = Vec<(Position, &'a Arc<Deposit>)>;
 
 #[derive(Default)]
 pub(super) struct Releaser {
-    /// The last batch that it has made.
+    /// The last batch that it has made, and the one before.
     own_seq: u64,
+    earlier_seq: u64,
+    /// The keeper, and when its last large release was shown.
+    keeper: Option<(usize, u64)>,
+    /// The pause after large releases ends then.
+    next_us: u64,
     /// Since when the first deposit of each lot has been due.
     due_us: BTreeMap<Slip, u64>,
     /// Since when some sequel has been.
@@ -40,7 +48,7 @@ pub(super) struct Releaser {
     complete: Vector,
     /// The deposits in hand, and those of their edits that are in no batch yet.
     slips: Vec<Slip>,
-    edits: VecDeque<Entry>,
+    edits: ByTime,
 }
 
 impl Releaser {
@@ -49,7 +57,12 @@ impl Releaser {
             return *self = Self::default();
         }
         self.inquire(cx);
-        if cx.replica.visible().get(cx.stream) < self.own_seq {
+        self.keeper.take_if(|(_, shown_us)| cx.since(*shown_us) > 4 * cx.config.request_timeout_us);
+        if self.keeper.is_some_and(|(server, _)| server != cx.config.me) {
+            (self.due_us, self.slips, self.edits) = Default::default();
+            return;
+        }
+        if cx.replica.visible().get(cx.stream) < self.own_seq || self.pauses(cx) {
             return;
         }
         if self.is_idle() {
@@ -59,6 +72,34 @@ impl Releaser {
         if !self.is_idle() {
             self.release_some(cx, intake);
         }
+    }
+
+    /// Takes a batch that has become visible. Of two keepers, the first in the roster stays.
+    pub fn show(&mut self, cx: &Context, batch: &Batch) {
+        if matches!(batch.custody, Some(Custody::Release { .. }))
+            && 4 * batch.edits.len() >= cx.config.release_edits
+        {
+            let (server, now_us) = (usize::from(batch.stream.server), cx.now_us());
+            let pause_us = batch.edits.len() as u64 * cx.config.release_us_per_edit;
+            self.next_us =
+                (self.next_us.max(now_us) + pause_us).min(now_us + 2 * cx.config.request_timeout_us);
+            if self.keeper.is_none_or(|(keeper, _)| server <= keeper) {
+                self.keeper = Some((server, now_us));
+            }
+        }
+    }
+
+    /// Whether it is the keeper, and ahead of its pace or of some site. One that stays behind only slows it.
+    fn pauses(&self, cx: &Context) -> bool {
+        let Some((_, shown_us)) = self.keeper else { return false };
+        let shown = |server| match server != cx.config.me && cx.reaches(server) {
+            true => cx.peers[server].visible.get(cx.stream),
+            false => u64::MAX,
+        };
+        let is_behind = |&site: &usize| cx.majority_at(site, shown) < self.earlier_seq;
+        cx.now_us() < self.next_us
+            || cx.since(shown_us) < 2 * cx.config.request_timeout_us
+                && (cx.is_backlogged() || cx.members.serving_sites.iter().any(is_behind))
     }
 
     fn is_idle(&self) -> bool {
@@ -71,7 +112,7 @@ impl Releaser {
         self.sequels_due_us = ledger.has_due_sequel().then(|| self.sequels_due_us.unwrap_or(cx.now_us()));
         if self.sequels_due_us.is_some_and(|it| cx.since(it) >= (turn(cx) - 1) * cx.config.request_timeout_us)
         {
-            self.edits.extend(ledger.sequels.due(&ledger.writers).cloned());
+            ledger.sequels.due(&ledger.writers).for_each(|it| self.edits.add(it.bytes.clone()));
         }
     }
 
@@ -84,34 +125,41 @@ impl Releaser {
 
     /// Takes in hand the lots that it is this server's turn to release.
     fn take_due(&mut self, cx: &Context) {
-        let (mut taken, mut size_bytes) = (Lot::new(), 0);
+        let (mut taken, mut load) = (Lot::new(), Load::default());
         let earlier = std::mem::take(&mut self.due_us);
         for lot in bereaved_lot(cx, &self.complete).map_or_else(|| ready_lots(cx), |lot| vec![lot]) {
             let Some(first) = lot.first().map(|(at, it)| (it.account, *at)) else { continue };
             let since_us = earlier.get(&first).copied().unwrap_or(cx.now_us());
             self.due_us.insert(first, since_us);
-            let turns = if usize::from(first.1.stream.server) == cx.config.me { 0 } else { turn(cx) };
-            if cx.since(since_us) >= turns * cx.config.request_timeout_us && size_bytes < RELEASE_BYTES {
-                size_bytes += lot.iter().map(|(_, it)| it.size_bytes()).sum::<usize>();
+            let is_own = self.keeper.is_some() || usize::from(first.1.stream.server) == cx.config.me;
+            let turns = if is_own { 0 } else { turn(cx) };
+            if cx.since(since_us) >= turns * cx.config.request_timeout_us && load.has_room(cx) {
+                lot.iter().for_each(|(_, it)| load.add(it.count(), it.plain_bytes()));
                 taken.extend(lot);
             }
         }
         let lasts = BTreeMap::from_iter(taken.iter().map(|&(at, it)| ((it.account, at.stream), at)));
         self.slips = lasts.into_iter().map(|((account, _), at)| (account, at)).collect();
-        self.edits = edits_in_order(taken.into_iter().map(|(_, it)| it)).into();
+        self.edits = by_time(taken.into_iter().map(|(_, it)| it));
     }
 
     /// Makes one batch. The last ends the deposits in hand.
     fn release_some(&mut self, cx: &mut Context, intake: &mut Intake) {
-        let count = first_release(self.edits.iter(), |it| it.bytes.len()).count();
-        let new = self.edits.drain(..count).filter(|it| cx.replica.prints.is_same(it) != Some(true));
-        let edits = Vec::from_iter(new.flat_map(|it| vet(vec![it.bytes])).flatten());
+        let (mut edits, mut load) = (Vec::new(), Load::default());
+        while load.has_room(cx)
+            && let Some((_, edit)) = self.edits.pop_if(|_| true)
+        {
+            load.add(1, edit.len());
+            edits.extend(vet(vec![edit]).into_iter().flatten());
+        }
+        edits.retain(|it| cx.replica.prints.is_same(&it.entry) != Some(true));
         let (orphans, sequels) = find_orphans(&cx.replica.ledger().writers, &edits);
         if orphans > 0 {
             cx.notice(Notice::DepositsOrphaned(orphans));
         }
         let slips = if self.edits.is_empty() { std::mem::take(&mut self.slips) } else { Vec::new() };
         edits.into_iter().for_each(|edit| intake.gather(edit));
+        self.earlier_seq = self.own_seq;
         self.own_seq =
             intake.append(cx, Some(Custody::Release { slips, has_orphans: orphans > 0, sequels })).seq;
     }
@@ -121,22 +169,33 @@ fn turn(cx: &Context) -> u64 {
     1 + cx.reachable().filter(|&peer| peer < cx.config.me).count() as u64
 }
 
-/// As many of the first as make one release.
-fn first_release<T>(all: impl Iterator<Item = T>, size_of: impl Fn(&T) -> usize) -> impl Iterator<Item = T> {
-    let mut size_bytes = 0;
-    all.take_while(move |it| {
-        let has_room = size_bytes < RELEASE_BYTES;
-        size_bytes += crate::item::ENTRY_BYTES + size_of(it);
-        has_room
-    })
+/// How much is in one release.
+#[derive(Default)]
+struct Load {
+    edits: usize,
+    size_bytes: usize,
+}
+
+impl Load {
+    fn has_room(&self, cx: &Context) -> bool {
+        self.edits < cx.config.release_edits && self.size_bytes < RELEASE_BYTES
+    }
+
+    fn add(&mut self, edits: usize, size_bytes: usize) {
+        self.edits += edits;
+        self.size_bytes += edits * ENTRY_BYTES + size_bytes;
+    }
 }
 
 /// Whether a deposit among some batches lacks nothing, and so is about to be released.
 pub(crate) fn has_due_deposit_in(cx: &Context, batches: &Vector) -> bool {
-    ready_lots(cx).iter().filter_map(|lot| lot.first()).any(|(at, _)| batches.get(at.stream) >= at.seq)
+    ready_lots(cx)
+        .iter()
+        .filter_map(|lot| lot.first())
+        .any(|(at, it)| batches.get(at.stream) >= it.first_seq(at.seq))
 }
 
-/// For each queue, its first deposits, if they lack nothing.
+/// For each queue, its first deposits, if they lack nothing. Short lots come first, so that a long one delays nobody else's.
 fn ready_lots(cx: &Context) -> Vec<Lot<'_>> {
     let deposits = &cx.replica.ledger().deposits;
     let is_ready = |&(at, deposit): &(Position, &Arc<Deposit>)| {
@@ -145,8 +204,17 @@ fn ready_lots(cx: &Context) -> Vec<Lot<'_>> {
         };
         cx.replica.visible().covers(&deposit.after) && !deposit.follows.iter().any(is_in_the_way)
     };
-    let ready = deposits.queues().map(|queue| queue.take_while(is_ready));
-    ready.map(|queue| first_release(queue, |(_, it)| it.size_bytes()).collect()).collect()
+    let mut lots = Vec::new();
+    for queue in deposits.queues() {
+        let mut load = Load::default();
+        let fits = |(_, it): &(Position, &Arc<Deposit>)| {
+            load.has_room(cx).then(|| load.add(it.count(), it.plain_bytes())).is_some()
+        };
+        let lot = Lot::from_iter(queue.take_while(is_ready).take_while(fits));
+        lots.push((load.has_room(cx), lot));
+    }
+    lots.sort_by_key(|(is_short, _)| !is_short);
+    lots.into_iter().map(|(_, lot)| lot).collect()
 }
 
 /// All the `complete` deposits, if any rests on something lost. They go together, since one may hold what another lacks,

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use loft_wire::{Hello, Last, Position, Suspicion, ToCopy, Vector};
+use loft_wire::{CAN_SERVE, Hello, Last, Level, NO_ROOM_FOR_DEPOSITS, Position, Suspicion, ToCopy, Vector};
 use serde::{Deserialize, Serialize};
 
 use super::intake::Intake;
@@ -16,8 +16,8 @@ use crate::deposits::{Custody, Deposit, Slip};
 use crate::message::Message;
 use crate::{CopyId, Entry};
 
-/// Every server holds all deposits in memory, and takes no more beyond this.
-const MAX_DEPOSITED_BYTES: usize = 256 << 20;
+/// The room for deposits at a server of level 7.
+const UNMERGED_ROOM_BYTES: usize = 256 << 20;
 /// A connection sends no more than a window and one edit before it has an answer.
 const MAX_OPEN_BYTES: usize = 32 * loft_wire::WINDOW_BYTES;
 /// A proxy is allowed a slow line's time for what it has been sent.
@@ -43,6 +43,8 @@ struct Depositor {
     ahead_bytes: usize,
     attempt: Option<Attempt>,
     saved: u64,
+    /// Each writer's last edit that is saved.
+    lasts: BTreeMap<u64, Last>,
 }
 
 #[derive(Default)]
@@ -71,8 +73,17 @@ struct Withheld {
     until_us: u64,
 }
 
+impl Context {
+    pub(crate) fn deposit_room_bytes(&self) -> usize {
+        match self.replica.ledger().level() < Level::MERGED_DEPOSITS {
+            true => self.config.deposit_bytes.min(UNMERGED_ROOM_BYTES),
+            false => self.config.deposit_bytes,
+        }
+    }
+}
+
 fn has_room(cx: &Context) -> bool {
-    cx.replica.ledger().deposits.size_bytes() + cx.replica.pending_bytes() < MAX_DEPOSITED_BYTES
+    cx.replica.ledger().deposits.size_bytes() + cx.replica.pending_bytes() < cx.deposit_room_bytes()
 }
 
 impl Teller {
@@ -84,14 +95,16 @@ impl Teller {
         all_saved: Option<&Vector>,
     ) -> Option<&'static str> {
         let after = &depositor.next.after;
-        let can_serve =
-            !depositor.is_outdated && cx.replica.visible().covers(after) && !depositor.awaits_audit(cx);
+        let can_serve = !depositor.is_outdated
+            && cx.replica.visible().covers(after)
+            && !depositor.awaits_audit(cx)
+            && !depositor.has_long_backlog(cx);
         if !self.has_proxy && can_serve {
-            Some("the server can serve this copy")
+            Some(CAN_SERVE)
         } else if all_saved.is_some_and(|it| !it.covers(after)) && !self.has_proxy {
             Some("no site has all that this copy has seen")
         } else {
-            (!has_room(cx)).then_some("the servers hold their limit of edits that cannot be shown yet")
+            (!has_room(cx)).then_some(NO_ROOM_FOR_DEPOSITS)
         }
     }
 
@@ -112,7 +125,6 @@ impl Teller {
         let named = [&hello.writers[..], &hello.makers].concat();
         let is_outdated = Some(hello.level) < ledger.rulings.register.level();
         let mut depositor = Depositor { next, named, is_outdated, ..Depositor::default() };
-        self.refusal(cx, &depositor, lately_saved(cx).as_ref()).map_or(Ok(()), Err)?;
         let mut lasts =
             BTreeMap::from_iter(hello.writers.iter().map(|&it| (it, (ledger.writers.last(it), None))));
         for (at, deposit) in ledger.deposits.queues().filter_map(|mut queue| queue.next_back()) {
@@ -123,8 +135,11 @@ impl Teller {
             }
         }
         depositor.next.follows.extend(lasts.values().filter_map(|&(_, slip)| slip));
+        let lasts = Vec::from_iter(lasts.into_iter().map(|(writer, (last, _))| (writer, last)));
+        depositor.lasts.extend(lasts.iter().copied());
+        self.refusal(cx, &depositor, lately_saved(cx).as_ref()).map_or(Ok(()), Err)?;
         self.depositors.insert(copy, depositor);
-        Ok(lasts.into_iter().map(|(writer, (last, _))| (writer, last)).collect())
+        Ok(lasts)
     }
 
     pub fn add(&mut self, copy: CopyId, after: &Vector, edit: Entry) {
@@ -214,7 +229,8 @@ impl Teller {
         let Receipt { number, slip: slip @ (account, at), is_unseen } = receipt;
         let is_awaited = |it: &&mut Depositor| (it.next.account, it.saved) == (account, number);
         let depositor = self.depositors.get_mut(&account.1).filter(is_awaited)?;
-        let lasts = depositor.attempt.take()?.deposit.lasts().collect();
+        let lasts = Vec::from_iter(depositor.attempt.take()?.deposit.lasts());
+        depositor.lasts.extend(lasts.iter().copied());
         let is_unseen =
             is_unseen && !(depositor.is_outdated && cx.replica.visible().covers(&depositor.next.after));
         depositor.saved += 1;
@@ -242,6 +258,15 @@ impl Depositor {
         self.named.iter().any(|writer| suspects.get(writer) == Some(&Suspicion::Moot))
     }
 
+    /// Whether the copy, if it were served now, would send much again that is about to be released.
+    fn has_long_backlog(&self, cx: &Context) -> bool {
+        let shown = &cx.replica.ledger().writers;
+        let unshown =
+            self.lasts.iter().map(|(&writer, last)| last.seq.saturating_sub(shown.last(writer).seq));
+        let unshown = unshown.fold(0, u64::saturating_add).min(cx.replica.ledger().deposits.count() as u64);
+        unshown > cx.config.release_edits as u64
+    }
+
     fn attempt(&mut self) -> Option<&mut Attempt> {
         if self.attempt.is_none() && !self.next.edits.is_empty() {
             let deposit =
@@ -262,8 +287,13 @@ impl Attempt {
         if self.asked.is_some_and(is_at_it) {
             return None;
         }
-        // What has killed this site's servers may have killed others.
-        let freshness = |&peer: &usize| (self.asked.is_none_or(|it| it.0 != peer), cx.peers[peer].spoke_us);
+        // Deposits merge only in one stream. Otherwise the freshest is best: what has killed this site's servers may have killed others.
+        let has_last =
+            |peer| self.deposit.follows.iter().any(|(_, at)| usize::from(at.stream.server) == peer);
+        let freshness = |&peer: &usize| {
+            let is_kept = has_last(peer) && cx.since(cx.peers[peer].spoke_us) < cx.config.request_timeout_us;
+            (self.asked.is_none_or(|it| it.0 != peer), is_kept, cx.peers[peer].spoke_us)
+        };
         let saver = match has_proxy {
             true => cx.proxies().max_by_key(freshness)?,
             false => Some(cx.config.me).filter(|_| !cx.is_backlogged())?,

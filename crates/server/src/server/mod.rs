@@ -223,6 +223,13 @@ impl Server {
         }
     }
 
+    /// Takes an administrator's word that a site is lost for good, so that it may vote again once all others have answered.
+    pub fn handle_forgo(&mut self, site: &str) {
+        if let Some(site) = self.cx.config.roster.sites.iter().position(|it| it == site) {
+            self.chain.with(|consensus| consensus.forgo(site));
+        }
+    }
+
     /// Notes that messages to `peer` can flow again, so that lost ones are made up for at once.
     pub fn handle_link_up(&mut self, peer: usize) {
         if self.is_peer(peer) {

@@ -90,7 +90,8 @@ impl Server {
         (is_stalled && !silent.is_empty()).then(|| {
             format!(
                 "verdicts, sync and settlement wait for {silent}, without which this server cannot tell that it has \
-                 forgotten no vote: start them, if need be on empty folders"
+                 forgotten no vote: start them, if need be on empty folders, or run `loft cluster abandon-site` for a \
+                 site that is lost for good"
             )
         })
     }

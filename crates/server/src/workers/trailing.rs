@@ -26,9 +26,10 @@ use super::{Blobs, Failure, Finished, InterimTask, Keeper, Lookups, Past, Task};
 use crate::fetch::Purpose;
 use crate::files::Point;
 use crate::item::{Cut, Decision, Item, Source};
+use crate::packed::ByTime;
 use crate::spool::{Queue, Spool};
 use crate::stored::{self, Outcome, Place, TRAILING_BLOB, TrailingCheckpoint};
-use crate::stragglers::{Scouted, straggling_us};
+use crate::stragglers::{straggles, straggling_us};
 
 const MAX_WATCHERS: usize = 32;
 /// A long cut files what its edits have replaced once that takes so much memory.
@@ -123,7 +124,7 @@ struct Cutting {
     last: Vector,
     /// Whether this is the first reading, which only puts aside the [stragglers](crate::stragglers).
     is_scouting: bool,
-    scouted: Scouted,
+    scouted: ByTime,
     /// The streams that have more to give.
     queues: BTreeMap<StreamId, Queue>,
     /// The time of the last batch taken in, and the edits taken in since the last step.
@@ -463,7 +464,7 @@ impl Settler {
                     loaded,
                     last,
                     is_scouting: true,
-                    scouted: Scouted::default(),
+                    scouted: ByTime::default(),
                     queues,
                     time_us: 0,
                     step_edits: 0,
@@ -502,12 +503,21 @@ impl Cutting {
         self.queues = self.last.ahead_of(&self.loaded).map(queue).collect();
     }
 
-    fn file_steps(
+    /// Settles up to a time, and files what that has replaced if there is much.
+    fn step(
         &mut self,
+        bound_us: u64,
         trailing: &mut Trailing,
         record: &Record,
         library: &mut Shelved,
     ) -> Result<(), Failure> {
+        // The last step must have a bound of its own, and bounds only rise.
+        let bound_us = bound_us.min(self.cut.bound_us.saturating_sub(1));
+        // An edit that the last cut has passed may be in a batch that has yet to be taken in.
+        let awaited_us = self.cut.awaited_us.unwrap_or(u64::MAX).min(bound_us + 1);
+        trailing.set_awaited((self.cut.level >= loft_wire::Level::HURRIED_CUTS).then_some(awaited_us));
+        trailing.step(bound_us, self.cut.retention, library)?;
+        self.step_edits = 0;
         if let Some(terms) = self.cut.terms.filter(|_| self.cut.is_whole())
             && let Some(rows) = trailing.take_replaced(FILING_BYTES)
         {
@@ -531,23 +541,25 @@ impl Cutting {
             && let Some((time_us, edits)) = queue.head()
         {
             if self.step_edits >= self.cut.step_edits && time_us > self.time_us {
-                // The last step must have a bound of its own, and bounds only rise.
-                let bound_us =
-                    self.time_us.saturating_sub(self.cut.grace_us).min(self.cut.bound_us.saturating_sub(1));
-                // An edit that the last cut has passed may be in a batch that has yet to be taken in.
-                let awaited_us = self.cut.awaited_us.unwrap_or(u64::MAX).min(bound_us + 1);
-                trailing
-                    .set_awaited((self.cut.level >= loft_wire::Level::HURRIED_CUTS).then_some(awaited_us));
-                trailing.step(bound_us, self.cut.retention, library)?;
-                self.file_steps(trailing, record, library)?;
-                self.step_edits = 0;
+                self.step(self.time_us.saturating_sub(self.cut.grace_us), trailing, record, library)?;
+            }
+            // All that a straggler follows is in an earlier batch than this, or is an earlier straggler.
+            while !self.is_scouting
+                && let Some((own_us, edit)) = self.scouted.pop_if(|own_us| straggles(own_us, time_us))
+            {
+                if self.step_edits >= self.cut.step_edits {
+                    let bound_us = own_us.saturating_sub(1).min(time_us.saturating_sub(self.cut.grace_us));
+                    self.step(bound_us, trailing, record, library)?;
+                }
+                trailing.add(Edit::decode(&edit)?);
+                self.step_edits += 1;
             }
             let queue = self.queues.get_mut(&stream).expect("it was just found");
             let is_scouted = self.cut.stragglers.has(Position { stream, seq: queue.head_seq() });
             for _ in 0..edits {
                 let edit = queue.next_edit()?;
                 match (is_scouted.then(|| straggling_us(edit, time_us)).flatten(), self.is_scouting) {
-                    (Some(own_us), true) => _ = self.scouted.0.insert((own_us, edit.into())),
+                    (Some(_), true) => self.scouted.add(Bytes::copy_from_slice(edit)),
                     (None, false) => trailing.add(Edit::decode(edit)?),
                     _ => {}
                 }
@@ -559,9 +571,6 @@ impl Cutting {
             if !self.is_scouting {
                 self.time_us = time_us;
                 self.step_edits += edits as u64;
-                for edit in self.scouted.take_due(time_us) {
-                    trailing.add(Edit::decode(&edit)?);
-                }
             }
         }
         Ok(())

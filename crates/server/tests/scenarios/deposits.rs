@@ -348,3 +348,60 @@ fn so_they_are_if_the_power_fails_between_their_release_and_their_cut() {
     cluster.until("it is open", |it| it.copies[colleague].is_caught_up);
     assert_settled_in_order(&mut cluster, colleague);
 }
+
+/// The first site dies with the only `Last`. Three of its copies then deposit 300 steps each, at three servers.
+fn after_a_long_day(sites: usize) -> (Cluster, [usize; 3]) {
+    let mut cluster = Cluster::tuned(sites, 3, |config| {
+        (config.release_edits, config.release_us_per_edit, config.cut_step_edits) = (20, 2_000, 50);
+        // A tenth of what they take singly.
+        config.deposit_bytes = 30_000;
+    });
+    cluster.raise();
+    let copies = [0, 1, 2].map(|server| cluster.open(server));
+    copies.iter().for_each(|&copy| cluster.save(copy, create(&format!("S{copy}"), 0)));
+    cluster.run(SECOND);
+    cluster.isolate(&[0, 1, 2]);
+    cluster.save(copies[0], create("Last", 1));
+    kill_the_first_site(&mut cluster);
+    copies.iter().zip([3, 5, 3 * sites - 1]).for_each(|(&copy, server)| cluster.deposit_at(copy, server));
+    for step in 1..=300 {
+        copies.iter().for_each(|&copy| cluster.save(copy, set(&format!("S{copy}.x"), step)));
+    }
+    cluster.run(2 * SECOND);
+    (cluster, copies)
+}
+
+#[test]
+fn a_long_day_of_deposits_is_saved_released_at_a_pace_and_settled_in_order() {
+    let start_it: fn(&mut Cluster) = |cluster| (0..3).for_each(|server| cluster.start(server));
+    for (sites, end) in
+        [(3, start_it), (6, start_it), (3, refill_the_first_site), (6, abandon_the_first_site)]
+    {
+        let (mut cluster, copies) = after_a_long_day(sites);
+        let status = cluster.status(4);
+        assert!(status.unseen_edits == 900 && (1..100).contains(&status.unseen_percent()), "{status:?}");
+        let reader = cluster.open(4);
+        let fed = cluster.copies[reader].edits_fed;
+        end(&mut cluster);
+        cluster.until("the release has begun", |it| it.copies[reader].edits_fed > fed + 1);
+        cluster.run(SECOND / 2);
+        assert!(cluster.copies[reader].edits_fed < fed + 400);
+        // The keeper is among these.
+        [3, 3 * sites - 1].into_iter().for_each(|server| cluster.crash(server));
+        cluster.until("all are released", |it| it.status(4).unseen_edits == 0);
+        cluster.sync(reader);
+        assert_eq!(copies.map(|copy| cluster.copies[reader].get(&format!("S{copy}.x"))), [Some(300); 3]);
+        assert_eq!(cluster.status(4).overdue, 0);
+    }
+}
+
+#[test]
+fn a_copy_with_a_long_backlog_goes_on_depositing_until_that_is_released() {
+    let (mut cluster, [.., copy]) = after_a_long_day(3);
+    (0..3).for_each(|server| cluster.start(server));
+    cluster.until("the release has begun", |it| it.status(8).unseen_edits < 900);
+    cluster.save(copy, set(&format!("S{copy}.x"), 301));
+    cluster.until("it is sent away", |it| it.copies[copy].connection.is_none());
+    let reader = cluster.open(8);
+    assert!(cluster.copies[reader].get(&format!("S{copy}.x")) > Some(280));
+}

@@ -1,0 +1,71 @@
+//! A stranded copy may be the last to have colleagues' edits. Once the cluster is known to have lost those, all that the copy
+//! shows goes into a file, and only then does it reload.
+
+use std::path::{Path, PathBuf};
+use std::pin::Pin;
+
+use anyhow::Result;
+use loft_client::{Client, Event};
+use loft_formats::{ObjectWriter, event};
+
+const MESSAGE: &str = "the cluster has lost edits that this copy showed. All that it showed is in a file, which may be \
+    the last to have them. The copy now takes the cluster's layout";
+
+pub struct Rescue {
+    site: String,
+    pub dir: Option<PathBuf>,
+    /// While the copy is stranded.
+    wait: Option<Pin<Box<dyn Future<Output = ()>>>>,
+    /// Whether the file is written, so that the copy may reload.
+    pub is_done: bool,
+}
+
+/// What a session waits for.
+pub enum News {
+    Event(Event),
+    /// The line that says where the file is.
+    Rescued(ObjectWriter),
+}
+
+pub fn announce(path: &Path) -> ObjectWriter {
+    eprintln!("loft: {MESSAGE}: see {}", path.display());
+    event::plain("rescued", None).field("path", &path.to_string_lossy()).field("message", &MESSAGE)
+}
+
+impl Rescue {
+    pub fn new(site: &str, dir: Option<PathBuf>) -> Self {
+        Self { site: site.into(), dir, wait: None, is_done: false }
+    }
+
+    /// Every event must come here.
+    pub fn hear(&mut self, client: &Client, event: &Event) {
+        match event {
+            Event::Stranded => self.wait = Some(Box::pin(client.until_all_have_answered(&self.site))),
+            Event::Connected { .. } => self.wait = None,
+            _ => {}
+        }
+    }
+
+    /// It can be cancelled.
+    pub async fn next(&mut self, client: &mut Client) -> Result<News> {
+        while let Some(wait) = &mut self.wait {
+            tokio::select! {
+                biased;
+                event = client.next() => return event.map(News::Event),
+                () = wait => {}
+            }
+            self.wait = None;
+            match client.rescue(self.dir.as_deref()) {
+                Ok(path) => {
+                    self.is_done = true;
+                    return Ok(News::Rescued(announce(&path)));
+                }
+                Err(error) => {
+                    eprintln!("loft: this copy stays as it is until it is in a file: {error:#}");
+                    self.hear(client, &Event::Stranded);
+                }
+            }
+        }
+        client.next().await.map(News::Event)
+    }
+}
