@@ -32,7 +32,20 @@ Holding a returning copy at the server was the first plan. It would have missed 
 
 ## Figures
 
-FIGURES
+Three sites of three, 80 ms apart, as debug builds on 32 cores that others kept overloaded. A site is cut off and killed, 20 of its people drag at random for 100,000 edits at 1,000 a second, and it returns
+while they go on. The waits are the longest of two people at the other sites. Each row is one run, so trust only the large ratios. The rules were not measured apart.
+
+| | load average | a server before the return | at most | saved | seen | `sync` |
+|---|--:|--:|--:|--:|--:|--:|
+| before | 215 | 118 MB | 305 MB | 1.4 s | 37 s | 45 s |
+| after | 178 | 78 MB | 219 MB | 0.16 s | 0.89 s | 30 s |
+| after, without the merging of ended queues | 311 to 352 | 90 MB | 254 MB | 2.0 s | 21 s | 57 s |
+
+The third row's wait is not traced. At such loads the emulated lines between the sites count as full. With 600,000 edits at 4,000 a second the healthy sites fell a minute behind each other before the return, and no run ended.
+
+The packs took 11 bytes an edit. By that a day is 302 MiB, or 79% of the room, and the alert fires after five hours. That is a straight line through 100 s: no day was run. A day's checkpoints and patches have not been timed.
+
+**A wrong guess.** I expected 5 bytes an edit, and the first large run had 34. Copies on that starved machine changed servers often, and each queue leaves up to a dozen small deposits unmerged, which is the likely cause. So a queue is now merged whole once another follows it.
 
 ## Left
 

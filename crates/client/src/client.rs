@@ -128,6 +128,9 @@ impl Client {
     /// If no node serves, or one lacks edits that the folder's runs have saved, that is the one in its folder.
     pub async fn open(cluster: &ClusterFile, site: &str, options: Options) -> Result<Client> {
         let insists = options.handover.as_ref().is_none_or(|it| !it.starts_afresh);
+        // A running client outlasts its site's abandonment.
+        let is_gone = !insists && cluster.nodes.iter().all(|it| it.site != site);
+        let site = cluster.servers().next().filter(|_| is_gone).map_or(site, |it| &it.site);
         let mut client = Self::open_live(cluster, site, &options, insists).await?;
         // What the cluster lacks even after a sync, it has lost. One that goes on for another keeps that all the same, as the other would.
         if options.handover.is_none()
@@ -219,12 +222,13 @@ impl Client {
 
     /// For a copy that is [stranded](Event::Stranded). Ends a while after every site has answered: if no node has served the
     /// copy by then, the cluster has lost edits that it shows.
-    pub fn until_all_have_answered(&self, site: &str) -> impl Future<Output = ()> + use<> {
-        let (connector, site) = (self.connector.clone(), site.to_owned());
+    pub fn until_all_have_answered(&self) -> impl Future<Output = ()> + use<> {
+        let connector = self.connector.clone();
         async move {
-            loop {
-                let has_answer = can_sites_sync(&connector, connector.cluster(), &site).await;
-                tokio::time::sleep(LOSS_PAUSE).await;
+            // Its own site may be the one that is lost.
+            for server in Vec::from_iter(connector.cluster().servers()).into_iter().cycle() {
+                let has_answer = can_sites_sync(&connector, connector.cluster(), &server.site).await;
+                tokio::time::sleep(if has_answer { LOSS_PAUSE } else { FETCH_PAUSE }).await;
                 if has_answer {
                     return;
                 }

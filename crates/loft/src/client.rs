@@ -84,7 +84,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
                 anyhow::bail!("no server has opened the layout since the upgrade, so any unsaved edits are not delivered")
             }
         };
-        let session = Session::new(client, Rescue::new(&args.site, args.dir.clone()), owed);
+        let session = Session::new(client, Rescue::new(args.dir.clone()), owed);
         session.run(input, Duration::from_millis(args.linger_ms.into()), lacks_handover).await
     })?;
     let successor = rest.map(|(handover, input)| successor::run(handover, input)).transpose()?;

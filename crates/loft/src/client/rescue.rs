@@ -12,7 +12,6 @@ const MESSAGE: &str = "the cluster has lost edits that this copy showed. All tha
     the last to have them. The copy now takes the cluster's layout";
 
 pub struct Rescue {
-    site: String,
     pub dir: Option<PathBuf>,
     /// While the copy is stranded.
     wait: Option<Pin<Box<dyn Future<Output = ()>>>>,
@@ -33,14 +32,14 @@ pub fn announce(path: &Path) -> ObjectWriter {
 }
 
 impl Rescue {
-    pub fn new(site: &str, dir: Option<PathBuf>) -> Self {
-        Self { site: site.into(), dir, wait: None, is_done: false }
+    pub fn new(dir: Option<PathBuf>) -> Self {
+        Self { dir, wait: None, is_done: false }
     }
 
     /// Every event must come here.
     pub fn hear(&mut self, client: &Client, event: &Event) {
         match event {
-            Event::Stranded => self.wait = Some(Box::pin(client.until_all_have_answered(&self.site))),
+            Event::Stranded => self.wait = Some(Box::pin(client.until_all_have_answered())),
             Event::Connected { .. } => self.wait = None,
             _ => {}
         }
