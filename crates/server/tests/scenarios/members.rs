@@ -675,31 +675,29 @@ fn a_move_leaves_the_office_empty_for_no_election_timeout() {
 
 #[test]
 fn after_a_restart_the_rest_rule_without_a_lost_site_only_when_an_administrator_forgoes_it() {
-    // Five sites of six need no such word.
-    for sites in [3, 4] {
-        let mut cluster = Cluster::new(sites, 3);
-        let copy = cluster.open(5);
-        cluster.save(copy, create("A", 1));
-        cluster.save(copy, define("lock", "A.y := 7"));
-        cluster.sync(copy);
-        cluster.servers().for_each(|server| cluster.crash(server));
-        let (rest, last) = (3..3 * sites, 3 * sites - 1);
-        (3..last).for_each(|server| cluster.start(server));
-        cluster.run(5 * SECOND);
-        (3..last).for_each(|server| cluster.parts(server).0.handle_forgo("0"));
-        cluster.run(5 * SECOND);
-        assert_eq!(cluster.arbiter(), None, "a server of another site is silent");
-        (3..last).for_each(|server| cluster.crash(server));
-        rest.clone().for_each(|server| cluster.start(server));
-        cluster.run(10 * SECOND);
-        assert_eq!(cluster.arbiter(), None, "the word does not outlast a restart");
+    // With four sites or more, the rest need no such word.
+    let mut cluster = Cluster::new(3, 3);
+    let copy = cluster.open(5);
+    cluster.save(copy, create("A", 1));
+    cluster.save(copy, define("lock", "A.y := 7"));
+    cluster.sync(copy);
+    cluster.servers().for_each(|server| cluster.crash(server));
+    let (rest, last) = (3..9, 8);
+    (3..last).for_each(|server| cluster.start(server));
+    cluster.run(5 * SECOND);
+    (3..last).for_each(|server| cluster.parts(server).0.handle_forgo("0"));
+    cluster.run(5 * SECOND);
+    assert_eq!(cluster.arbiter(), None, "a server of another site is silent");
+    (3..last).for_each(|server| cluster.crash(server));
+    rest.clone().for_each(|server| cluster.start(server));
+    cluster.run(10 * SECOND);
+    assert_eq!(cluster.arbiter(), None, "the word does not outlast a restart");
 
-        rest.for_each(|server| cluster.parts(server).0.handle_forgo("0"));
-        order(&mut cluster, |roster| roster.abandon("0").unwrap());
-        finish(&mut cluster, last);
-        let reader = cluster.open(last);
-        cluster.save(reader, create("B", 2));
-        cluster.sync(reader);
-        assert_eq!(["A.y", "B.x"].map(|it| cluster.copies[reader].get(it)), [Some(7_000), Some(2)]);
-    }
+    rest.for_each(|server| cluster.parts(server).0.handle_forgo("0"));
+    order(&mut cluster, |roster| roster.abandon("0").unwrap());
+    finish(&mut cluster, last);
+    let reader = cluster.open(last);
+    cluster.save(reader, create("B", 2));
+    cluster.sync(reader);
+    assert_eq!(["A.y", "B.x"].map(|it| cluster.copies[reader].get(it)), [Some(7_000), Some(2)]);
 }
