@@ -97,6 +97,13 @@ impl Injector<'_> {
         let mut outage = Outage { links, ..Outage::default() };
         self.announce(fault, format!("site {site}"));
         self.bring_about(&outage)?;
+        // An edit that still got across would leave nothing unseen.
+        let neighbours = roster.servers_at(site).len() - 1;
+        self.wait_for_status(|status| {
+            let peers = |it: &Value, how: &str| it["server"][how].as_array().map_or(usize::MAX / 2, Vec::len);
+            let mut own = servers(status).filter(|it| it["site"] == site);
+            own.all(|it| peers(it, "reachable") + peers(it, "routed") <= neighbours)
+        })?;
         insist(self.stage.patience, || {
             Ok(copy.save(Action::Mark)?.then_some(()).ok_or(format!("site {site} saves nothing alone")))
         })?;
