@@ -277,7 +277,8 @@ fn a_site_is_abandoned_only_once_it_is_down_and_then_holds_nothing_up() {
 }
 
 #[test]
-fn a_site_is_abandoned_after_the_rest_have_restarted() {
+fn a_site_is_abandoned_after_the_rest_have_restarted_and_a_copy_that_saw_its_last_edit_keeps_that_in_a_file()
+{
     let mut cluster = Cluster::start(&["--servers", "1"]);
     let (mut administrator, dir) = (Administrator::of(&cluster.path()), cluster.dir().join("copy"));
     let mut witness = Copy::open_with(&cluster.path(), "c", &["--dir", dir.to_str().unwrap()]);
@@ -298,6 +299,13 @@ fn a_site_is_abandoned_after_the_rest_have_restarted() {
     });
     administrator.run("cluster abandon-site c --yes");
     assert_eq!(administrator.names(), "a-1 b-1");
+
+    witness.sync();
+    let rescued = std::fs::read_to_string(witness.hear("rescued")["path"].as_str().unwrap()).unwrap();
+    assert!(rescued.contains(r#""shape":"Lost""#), "{rescued}");
+    assert_eq!([witness.get("Kept.x"), witness.get("Lost.x")], [1.into(), Value::Null]);
+    witness.save_box("Next", 3);
+    assert_eq!(cluster.copy("a").sync().get("Next.x"), 3);
 }
 
 #[test]
