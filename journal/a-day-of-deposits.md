@@ -39,9 +39,10 @@ while they go on. The waits are the longest of two people at the other sites. Ea
 |---|--:|--:|--:|--:|--:|--:|
 | before | 215 | 118 MB | 305 MB | 1.4 s | 37 s | 45 s |
 | after | 178 | 78 MB | 219 MB | 0.16 s | 0.89 s | 30 s |
+| after, again | 158 | 80 MB | 255 MB | 1.6 s | 1.6 s | 30 s |
 | after, without the merging of ended queues | 311 to 352 | 90 MB | 254 MB | 2.0 s | 21 s | 57 s |
 
-The third row's wait is not traced. At such loads the emulated lines between the sites count as full. With 600,000 edits at 4,000 a second the healthy sites fell a minute behind each other before the return, and no run ended.
+The waits of over a second in the last two rows are not traced. At such loads the emulated lines between the sites count as full. With 600,000 edits at 4,000 a second the healthy sites fell a minute behind each other before the return, and no run ended.
 
 The packs took 11 bytes an edit. By that a day is 302 MiB, or 79% of the room, and the alert fires after five hours. That is a straight line through 100 s: no day was run. A day's checkpoints and patches have not been timed.
 
