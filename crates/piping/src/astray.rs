@@ -151,8 +151,9 @@ impl<'a> Plant<'a> {
         checks.filter(move |check| check.shapes().any(|it| it.slot() == other))
     }
 
+    /// A relation does not count: it says nothing of how the two meet, and a release may accept it.
     pub(crate) fn has_broken_check(self, shape: u32, other: u32) -> bool {
-        self.checks_between(shape, other).any(|check| check.outcome() != Outcome::Holds)
+        self.checks_between(shape, other).any(|it| it.outcome() != Outcome::Holds && it.kept().is_none())
     }
 
     /// `None` if a broken check on the two shapes says so already.

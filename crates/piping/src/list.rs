@@ -3,6 +3,7 @@
 use loft_layout::Field;
 use loft_solver::Con;
 
+use crate::spec::ROW_KIND;
 use crate::{CheckPiping, Nearby, Plant, Problem, ProblemKind};
 
 /// The shapes in one part of the search, which must fit in a frame beside other work.
@@ -108,7 +109,7 @@ impl Plant<'_> {
         })
     }
 
-    /// A frame is a line, and a shape that has never been given a size is a point.
+    /// A frame is a line, a row is not drawn, and a shape that has never been given a size is a point.
     fn flatness(self, shape: u32) -> Option<Problem> {
         let sizes = [self.raw().attr(shape, &Field::W)?, self.raw().attr(shape, &Field::H)?];
         let (zero, what) =
@@ -119,7 +120,8 @@ impl Plant<'_> {
                 || !self.solver().is_source(size)
                 || self.solver().written(size).1.with_part(0) != id.with_part(0)
         };
-        (self.raw().kind(shape) != "frame" && sizes.into_iter().any(is_given)).then(|| Problem {
+        let has_area = !matches!(self.raw().kind(shape), "frame" | ROW_KIND);
+        (has_area && sizes.into_iter().any(is_given)).then(|| Problem {
             kind: ProblemKind::Flat,
             subject: self.raw().attr_name(zero),
             id,

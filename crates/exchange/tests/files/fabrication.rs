@@ -248,13 +248,42 @@ fn two_systems_meet_only_at_a_valve_with_or_without_a_specification() {
     assert_eq!(paper(&layout, Listing::Cuts, &["length_mm", "allowances"])[0], "2000 none: no specification");
 }
 
+#[test]
+fn a_broken_relation_does_not_hide_that_two_pipes_have_come_apart() {
+    let mut layout = piping(&[MAIN, ([2000, 0, 0], [2000, 1000, 0], 50)]);
+    edit(
+        &mut layout,
+        json!({"op": "define", "constraint": "legs", "eq": "B.length = A.length", "restate": true}),
+    );
+    edit(&mut layout, json!({"op": "remove", "constraint": "c1"}));
+    set(&mut layout, json!({"B.start_on": "A", "B.x1": 2300}));
+    let found = problems(&layout).join("\n");
+    assert!(
+        found.contains("B.length = A.length is out by") && found.contains("B ends 300 mm off"),
+        "{found}"
+    );
+}
+
 fn freeze(layout: &mut Layout, query: &str) {
     let sign = Sign { name: "block".into(), owner: "ann".into(), ..Sign::default() };
     let request = loft_formats::freeze_where(layout, sign.into(), &query.parse().unwrap()).unwrap();
     layout.author(Writer::from_random(7), 0, &request).unwrap();
+    judge(layout);
+}
+
+fn judge(layout: &mut Layout) {
     let verdicts = layout.judge(&[]).unwrap();
     layout.apply_ruling(&Ruling { verdicts, ..Ruling::default() });
     layout.solve();
+}
+
+#[test]
+fn a_thaw_leaves_no_problem_with_the_rows_that_were_frozen() {
+    let mut layout = skid();
+    freeze(&mut layout, "id = P2");
+    edit(&mut layout, json!({"op": "thaw", "freeze": "block"}));
+    judge(&mut layout);
+    assert_eq!((layout.freezes().count(), problems(&layout)), (0, Vec::new()));
 }
 
 #[test]

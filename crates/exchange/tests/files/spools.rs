@@ -60,6 +60,14 @@ fn a_field_weld_parts_a_piece_or_takes_the_weld_that_is_there() {
 }
 
 #[test]
+fn a_space_in_a_distance_does_not_make_two_field_welds() {
+    let mut layout = piping(&[MAIN, ([2000, 0, 0], [2000, 3000, 0], 50)]);
+    set(&mut layout, json!({"B.field_welds": "1 500"}));
+    assert_eq!(cuts(&layout), ["A 1922 elbow", "B #error"]);
+    assert!(problems(&layout)[0].contains("field weld at “1 500”"));
+}
+
+#[test]
 fn a_flange_parts_two_spools_and_a_welded_valve_does_not() {
     let mut layout = piping(&[MAIN]);
     put(&mut layout, "V", "valve", [300, 270]);

@@ -129,8 +129,12 @@ impl<'a> Plant<'a> {
                 self.fault(ProblemKind::Joint, pipe, &[], message)
             })
         };
-        let mut places =
-            listed.split([';', ' ']).filter(|it| !it.is_empty()).map(place).collect::<Result<Vec<_>, _>>()?;
+        let mut places = listed
+            .split(';')
+            .map(str::trim)
+            .filter(|it| !it.is_empty())
+            .map(place)
+            .collect::<Result<Vec<_>, _>>()?;
         places.sort_unstable();
         Ok(places)
     }
