@@ -77,3 +77,4 @@ A layout with no relation pays one comparison. The slow cases are probably all o
 
 - A bound that one person removes while another adds one to the same body stays in the winner's formula, until any bound or tie there is next removed or added.
 - A branch records only the lever of a write that goes through. That is probably why, in seed 132 of the branches' first random test with relations, another attribute gave way after a bound's removal than did live. So that test does not take relations. The one that compares what is seen with what is published does.
+  The same 14 random edits, made live and in a branch through `loft client`, differed in 1 of 82 runs: a repeated move through an equal pitch took the other source. Every relation held in both.

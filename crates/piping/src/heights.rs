@@ -76,11 +76,21 @@ impl Plant<'_> {
         self.has_heights() && self.run(pipe).is_some_and(Run::is_riser)
     }
 
-    /// Whether an end, which the drawing has so far from a shape, is no further from it in space. Only a pipe has one height.
+    /// Whether an end, which the drawing has so far from a shape, is no further from it in space. Equipment has no one height.
     pub(crate) fn is_level_with(self, end: Part, host: u32, gap: i64) -> bool {
-        let is_apart =
-            || Some(self.run(host)?.distance_to(self.run(end.shape)?.0[end.index]) > gap + ROUNDING);
-        !self.has_heights() || self.raw().kind(host) != PIPE_KIND || is_apart() != Some(true)
+        let is_apart = || match self.raw().kind(host) {
+            PIPE_KIND => {
+                Some(self.run(host)?.distance_to(self.run(end.shape)?.0[end.index]) > gap + ROUNDING)
+            }
+            // The drawing has a fitting on a riser over both ends of that.
+            _ => {
+                let riser = self.run(end.shape).filter(|run| run.is_riser())?;
+                let height = self.stated_height(Part::fitting(host))??;
+                let length = self.body(host)?.size()[self.facing(host, &[])? % 2];
+                Some((riser.0[end.index][2] - height).abs() > length / 2 + ROUNDING)
+            }
+        };
+        !self.has_heights() || is_apart() != Some(true)
     }
 
     /// The height of a fitting's middle, given the pipes that it is tied to.

@@ -264,6 +264,29 @@ fn a_broken_relation_does_not_hide_that_two_pipes_have_come_apart() {
     );
 }
 
+#[test]
+fn a_valve_on_a_riser_closes_only_an_end_that_it_reaches() {
+    let mut layout = piping(&[([0, 0, 0], [0, 0, 3000], 50)]);
+    put(&mut layout, "V", "valve", [-100, 200]);
+    set(&mut layout, json!({"V.z": 1000}));
+    assert_eq!(problems(&layout), NOTHING);
+    set(&mut layout, json!({"A.start_open": ""}));
+    assert_eq!(problems(&layout), ["loose: A has an open end at 0, 0"]);
+    set(&mut layout, json!({"V.z": 100}));
+    assert_eq!(problems(&layout), NOTHING);
+}
+
+#[test]
+fn a_flange_against_a_valve_on_a_fall_is_bolted_to_it_or_a_problem() {
+    let mut layout = piping(&[([0, 0, 0], [6000, 0, 600], 50)]);
+    put(&mut layout, "F", "flange", [1315, 50]);
+    put(&mut layout, "V", "valve", [1365, 270]);
+    assert_eq!((cuts(&layout).len(), problems(&layout)), (2, Vec::new()));
+    set(&mut layout, json!({"A.z2": 1600}));
+    assert_eq!(cuts(&layout), ["A #error"]);
+    assert!(problems(&layout)[0].starts_with("joint: F is drawn against V, and A falls so steeply"));
+}
+
 fn freeze(layout: &mut Layout, query: &str) {
     let sign = Sign { name: "block".into(), owner: "ann".into(), ..Sign::default() };
     let request = loft_formats::freeze_where(layout, sign.into(), &query.parse().unwrap()).unwrap();
@@ -284,6 +307,17 @@ fn a_thaw_leaves_no_problem_with_the_rows_that_were_frozen() {
     edit(&mut layout, json!({"op": "thaw", "freeze": "block"}));
     judge(&mut layout);
     assert_eq!((layout.freezes().count(), problems(&layout)), (0, Vec::new()));
+}
+
+#[test]
+#[should_panic(expected = "Std has no width")]
+fn nor_with_a_shape_that_never_had_a_size() {
+    let mut layout = Layout::new();
+    edit(&mut layout, json!({"op": "create", "shape": "Std", "kind": "box", "size": 50}));
+    freeze(&mut layout, "id = Std");
+    edit(&mut layout, json!({"op": "thaw", "freeze": "block"}));
+    judge(&mut layout);
+    assert_eq!(problems(&layout), NOTHING);
 }
 
 #[test]

@@ -238,12 +238,30 @@ impl<'a> Cutter<'a, '_> {
         Ok(stretches)
     }
 
+    /// Whether the symbols of two fittings touch in the drawing.
+    fn are_drawn_together(&self, before: &Block, after: &Block) -> bool {
+        let reach = |stretch: Option<&Stretch>| match &stretch?.item {
+            Item::Placed(seat, _) => Some(seat.berth_in(self.pipe)?.reach),
+            _ => None,
+        };
+        let reaches = reach(before.stretches.last()).zip(reach(after.stretches.first()));
+        reaches.is_some_and(|(before, after)| after[0] - before[1] <= 2 * ROUNDING)
+    }
+
     fn between(&mut self, before: &Block<'a>, after: &Block<'a>) -> Result<Vec<Stretch<'a>>, Fault> {
         let (span @ [from, to], sides) = ([before.span[1], after.span[0]], [before.side, after.side]);
         let is_bolted =
             sides.contains(&Side::Faced) && sides.iter().all(|it| matches!(it, Side::Faced | Side::Plain));
         if is_bolted && (-ROUNDING..=WIDEST_GASKET).contains(&(to - from)) {
             return Ok(Vec::new());
+        }
+        if is_bolted && self.run.rise() != 0 && to > from && self.are_drawn_together(before, after) {
+            let (name, first, second, by) =
+                (self.name(), before.name(1), after.name(0), format_mm(to - from));
+            let message = format!(
+                "{first} is drawn against {second}, and {name} falls so steeply that they are {by} mm apart: put them on a level pipe or a riser"
+            );
+            return Err(self.fault(ProblemKind::Joint, from.midpoint(to), &[], message));
         }
         let welded = sides.map(|it| matches!(it, Side::Welded | Side::Faced));
         let gap = if welded.contains(&true) { self.size(self.row, Size::Gap)? } else { 0 };

@@ -1,0 +1,19 @@
+# Old rules that met relations, rows and heights
+
+A walk through [relations](../../docs/relations.md) and [fabrication](../../docs/fabrication.md), from the manual alone, found every length of two skids right by hand. What was wrong was where an older rule met a new thing.
+
+| seen | the older rule | now |
+|---|---|---|
+| After a thaw, each row "has no width", and no release can be made | A size of 0 counts once it has been written, and a thaw writes what was frozen | A row is never flat. A shape that never had a size still is, which the README lists |
+| A leg 300 mm off its pipe was not listed, so accepting the broken total released it | A broken check on two shapes speaks for their other problems | A relation does not |
+| A valve halfway up a riser closed both its ends | Only a pipe has a height, and the drawing has the valve over both | A riser's end must be within the fitting's length |
+| Flanges against a valve, on a fall of 15°, had pieces of 1.591 mm and four more welds between | A symbol keeps its middle and its length, so neighbours part along a slope | A `joint` problem |
+
+Closing up the flanges on such a fall would be better than a problem. It needs a rule for which of a row of fittings stays, and was not tried.
+
+One was new code: field welds were split at spaces too, so `1 500` was a weld at 500 and one at 1, which meant the elbow's. Only `;` parts them now.
+
+## Wrong guesses
+
+- Restating a relation on a seat was thought to clear a standing `order` problem. It does not, when typed or when its length is changed.
+- A removal that moved shapes looked like a fault in random runs. Those that were read had bounds which left no room, and the one that stayed took hold.
