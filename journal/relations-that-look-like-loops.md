@@ -56,6 +56,20 @@ The formula is a function of a body's bound checks and ties, and is worked out a
 - A take-back of a deletion brought a size back a micrometre out, where its tie rounds and now flowed the other way. The new requests only happened to find it. What returns is now written again if it is within a rounding.
 - The seeded test crashed settlement with no relation at fault. Dividing a keep takes back writes, and took a write to `x` in the edit that made its shape for the first value of a further attribute. Removing a tie then tried to drop `x`.
 
+## A bound that outlived its check
+
+A formula is written from the checks that its author knows. If a colleague removes one of those unheard, or a tie of the body, the formula keeps that limit. Two people who each remove one of two bounds leave a formula with no check at all.
+
+| option | |
+|---|---|
+| An attribute for each bound, which its removal clears and the formula reads | Right with no repair. But each bound shows as an attribute, and turns, pastes and files must carry it |
+| The next write to the body repairs it | The bulkhead pushes without a write to the body, and a frame of a drag would remove and define |
+| Count limits against checks | Misses a bound that was changed, whose new check is there |
+| **List a limit that no check explains, and have the arbiter's server write the formula anew** | It is a function of the state, so it covers ties too. It costs a few seconds of a listed problem |
+
+The removal of the last known bound also takes `wanted_x` away, so the shape jumps to a limit meanwhile. The repair puts it back where that removal kept it.
+A formula that somebody typed with an attribute called `wanted_x` has no check either, and must not be removed. So those that stand for checks read `wanted_x + 0`.
+
 ## What it costs
 
 `relating 250000` puts 600 random relations on a generated ship, between shapes up to 20, 2,000 or any number of lines apart. Processor time in milliseconds, of one run in the test profile on a machine with a load of about 170:
@@ -75,6 +89,5 @@ A layout with no relation pays one comparison. The slow cases are probably all o
 
 ## What is left
 
-- A bound that one person removes while another adds one to the same body stays in the winner's formula, until any bound or tie there is next removed or added.
 - A branch records only the lever of a write that goes through. That is probably why, in seed 132 of the branches' first random test with relations, another attribute gave way after a bound's removal than did live. So that test does not take relations. The one that compares what is seen with what is published does.
   The same 14 random edits, made live and in a branch through `loft client`, differed in 1 of 82 runs: a repeated move through an equal pitch took the other source. Every relation held in both.

@@ -85,3 +85,31 @@ Extended to spools, it found a fault at seed 32: the two ends of a bend of 0.6°
 ## Time
 
 On a generated ship of a million shapes with `--specs`, in a test build on a machine at a load of 170, one block's cut list (1,056 rows) took 1.6 s of the server's processor time with `--no-sync`. With the default sync it took 7.1 to 7.5 s, and a bill of no shapes took as long: that is the server's check of the whole layout before any paper, and not the derivation. So the aim of 2 s is missed there.
+
+## A slight turn
+
+That bend of 0.6° was under 1 mm long, with two welds. Three rules were weighed.
+
+| rule | |
+|---|---|
+| A column in the specification | Every list that exists lacks it, so the default would still be needed |
+| No bend whose arc is shorter than some length | The angle would depend on the radius: 10 mm is 7.5° at bore 50, and 1.3° at bore 300 |
+| **Up to 3° is one weld** | As we remember the process piping codes, they do not count an offset of 3° or less as a mitre. We had no copy to check. It covers falls up to 1:20 |
+
+A bend of 3.4° is still only 4.6 mm long at bore 50. A shop would pull it in the pipe, which no row can ask for yet.
+
+## The edge of a freeze
+
+"No case is silent" above was wrong. A pipe that is welded straight to a frozen one takes half a gap from it, and a tank does not, so swapping one for the other changed a frozen cut by 1 mm with no problem. Freezing through straight joints would leave a block no place to end, and giving the whole gap to the newer pipe mends only one direction. An end whose ties are all newer than the freeze is now a `recut`. That also lists a pipe swapped for a pipe, which cuts the same. A swap that was made offline before the freeze, and arrives after it, has older ties and is not seen.
+
+## Files that say what is off
+
+| option | |
+|---|---|
+| A line that says "on", and off without it | It would be right for 0.5.0's files and old releases too. But a file written by hand or by a script would need a switch |
+| A line that says "off", under the digest | Old releases must keep their bytes, and servers of 0.5.0 must come to the same digest for a new one |
+| **That line, outside the digest** | A release's own file lacks it, so that `b3sum` still gives its digest. Its export prints the line |
+
+## Names in tags
+
+A name must be unique, last, and need no state, so it has to carry the pipe's id in some form. A tag alone fails, since the pipes of a line share theirs, and numbers along a line shift. The line with 30 bits of a hash can be found on the drawing, and two of a line's hundred spools share a name once in 200,000 lines. With the system in place of a line there would be tens of thousands to a prefix, so a pipe with no line keeps its id.

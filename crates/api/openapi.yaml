@@ -1598,7 +1598,7 @@ components:
       required: [name, kind, shapes, message]
       properties:
         name: { type: string, description: What a release accepts it by., examples: ["check:k1"] }
-        kind: { enum: [check, waiting, slope, error, unset, twin, negative, flat, branch, fitting, loose, overlap, order, through, double, tag, breach, system, height, spec, joint, short, recut] }
+        kind: { enum: [check, waiting, slope, error, unset, twin, negative, flat, branch, fitting, loose, overlap, order, through, double, tag, breach, system, height, spec, joint, short, recut, bound] }
         freeze: { type: string, description: The freeze that is breached. }
         check: { type: string, description: The check that is broken. }
         constraint: { type: string, description: The constraint that waits. }

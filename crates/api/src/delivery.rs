@@ -79,7 +79,7 @@ impl Live {
     }
 
     /// Has a sweeper look once, and makes all the edits that it then asks for. It clears up after breaches too,
-    /// and ends the pins whose ties were removed unheard. Those two show, so they wait while the layout is archived.
+    /// and ends the pins and the bounds that were removed unheard. Those show, so they wait while the layout is archived.
     pub async fn sweep(&self, sweeper: &mut Sweeper, is_archived: bool) -> Result<(), Problem> {
         if self.read(Sweeper::is_needed).await? {
             self.sync().await?;
@@ -93,7 +93,8 @@ impl Live {
                 match asked.next(layout) {
                     None if !is_archived => loft_authoring::deleting_spares(layout)
                         .or_else(|| loft_authoring::mending_returns(layout))
-                        .or_else(|| is_loose().then_some(Request::Loosen)),
+                        .or_else(|| is_loose().then_some(Request::Loosen))
+                        .or_else(|| loft_authoring::renewing_bounds(layout)),
                     next => next,
                 }
             };

@@ -30,7 +30,7 @@ mod signing;
 mod spares;
 
 pub use blanks::rise_of;
-pub use draft::{Author, Authored, Authoring, has_unrecorded_order};
+pub use draft::{Author, Authored, Authoring, has_unrecorded_order, renewing_bounds};
 pub use import::{Delivery, LOAD_WEIGHT, LOOK_INTERVAL_US, Next, Rehearsal, Sweeper};
 pub use obstacles::obstacles;
 pub use old_slopes::{adjust_alike, restating_old_slopes};

@@ -7,7 +7,7 @@ use loft_piping::spec::spec_of;
 const NO_SPEC: &str = "none: no specification";
 
 /// Whether a shape has an attribute that would count if it were turned on.
-fn is_passed_over(shape: ShapeView, reading: Reading) -> bool {
+pub fn is_passed_over(shape: ShapeView, reading: Reading) -> bool {
     !shape.layout().reads(reading) && reading.names().iter().any(|name| shape.attribute(name).is_some())
 }
 

@@ -69,7 +69,9 @@ pub(crate) fn read(input: impl BufRead) -> Result<(Requests, Tally), FormatError
         };
         shapes = shapes.iter().map(complete).collect();
     }
-    shapes.append(ties);
+    let mut all = Requests::from_iter(footnotes.left_off.iter().map(|&it| (Request::LeaveOff(it), None)));
+    all.append(shapes);
+    all.append(ties);
     tally.lacks = footnotes.lacks;
-    Ok((shapes, tally))
+    Ok((all, tally))
 }

@@ -44,7 +44,7 @@ pub use bill::{Bill, Listing, Stock};
 pub use export::imprint::Imprint;
 pub use export::parts::Columns;
 pub use export::pdf::tiles::{Paper, Reduction};
-pub use export::{ExportOptions, Exported, Format, Shortfall, export, export_with};
+pub use export::{ExportOptions, Exported, Format, Shortfall, export, export_released, export_with};
 pub use facings::{FacingRule, state_facings};
 pub use import::{ImportOptions, Incoming, Point, Scale};
 pub use parts::choices::{CellName, Cells, Choices};

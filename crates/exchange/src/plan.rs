@@ -70,7 +70,7 @@ impl Plan {
                 layout.constraint(&constraint).is_some_and(|it| it.eq() == eq)
             }
             Request::Check { check, rule } => layout.check(&check).is_some_and(|it| it.rule() == rule),
-            _ => false,
+            _ => matches!(request, Request::LeaveOff(_)),
         })
     }
 

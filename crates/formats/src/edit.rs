@@ -69,6 +69,9 @@ fn read_nested(mut object: Object, depth: usize) -> Result<Request, FormatError>
         "unpost" => Request::Unpost { name: object.require("name", Object::take_str)? },
         "verbatim" => Request::Verbatim,
         "shift" => Request::Shift,
+        "leave_off" => {
+            Request::LeaveOff(object.require("what", Object::take_str)?.parse().map_err(FormatError::new)?)
+        }
         "turn_on" => {
             Request::TurnOn(object.require("what", Object::take_str)?.parse().map_err(FormatError::new)?)
         }
@@ -274,6 +277,7 @@ pub fn edit_json(request: &Request) -> String {
         Request::Verbatim => op("verbatim"),
         Request::Loosen => op("loosen"),
         Request::RecordOrder { .. } => op("record_order"),
+        Request::LeaveOff(reading) => op("leave_off").field("what", reading.as_str()),
         Request::TurnOn(reading) => op("turn_on").field("what", reading.as_str()),
         Request::TakeBack { change } => op("takes_back").field("edit", &format!("{change:?}")),
         Request::Incidental => op("incidental"),

@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, BufRead, Write};
 
 use loft_layout::{
-    CheckView, ConstraintView, Crew, Layout, Request, ShapeView, Value, attribute_name, parse_held_mm,
-    split_attribute,
+    CheckView, ConstraintView, Crew, Layout, Reading, Request, ShapeView, Value, attribute_name,
+    parse_held_mm, split_attribute,
 };
 
 use crate::edit::{read_check, read_constraint, read_shape};
@@ -15,6 +15,7 @@ use crate::lack::{LACKS, Lack};
 use crate::{FormatError, Lines, Object, ObjectWriter};
 
 const OUT_OF_RANGE: &str = "out_of_range";
+const LEFT_OFF: &str = "left_off";
 /// A thread writes so many lines at a time.
 const JOB_LINES: usize = 1024;
 
@@ -42,6 +43,8 @@ pub fn read_layout(input: impl BufRead) -> Result<LayoutFile, FormatError> {
     }
     shapes.edits.iter_mut().for_each(|shape| numbers.put_in(shape));
     shapes.shapes = shapes.edits.len();
+    shapes.edits.extend(numbers.left_off.iter().copied().map(Request::LeaveOff));
+    shapes.lines.resize(shapes.edits.len(), 1);
     shapes.edits.append(&mut constraints.edits);
     shapes.lines.append(&mut constraints.lines);
     Ok(shapes)
@@ -54,6 +57,8 @@ pub struct Footnotes {
     numbers: BTreeMap<String, i64>,
     /// The fittings that it lacks.
     pub lacks: Vec<Lack>,
+    /// What did not count in the layout that it came from.
+    pub left_off: Vec<Reading>,
 }
 
 impl Footnotes {
@@ -71,6 +76,11 @@ impl Footnotes {
                 self.lacks.push(Lack::read(object)?);
                 Ok(None)
             }
+            mut object if object.has(LEFT_OFF) => {
+                self.left_off
+                    .push(object.require(LEFT_OFF, Object::take_str)?.parse().map_err(FormatError::new)?);
+                object.finish().map(|()| None)
+            }
             _ => Err(FormatError::new(r#"the object has no "shape", "constraint" or "check""#)),
         }
     }
@@ -79,6 +89,7 @@ impl Footnotes {
     pub fn append(&mut self, later: Self) {
         self.numbers.extend(later.numbers);
         self.lacks.extend(later.lacks);
+        self.left_off.extend(later.left_off);
     }
 
     /// Whether any is a number.
@@ -167,6 +178,11 @@ pub fn out_of_range_lines<'a>(
     })
 }
 
+/// The line which says that some attributes of a file do not count. It is no part of a release's digest.
+pub fn left_off_line(reading: Reading) -> String {
+    ObjectWriter::default().field(LEFT_OFF, reading.as_str()).finish()
+}
+
 /// A shape's line, without a line ending.
 pub fn shape_line(shape: ShapeView) -> String {
     shape_json(&shape).finish()
@@ -191,7 +207,7 @@ pub fn check_json(check: &CheckView) -> ObjectWriter {
 pub fn shape_json(shape: &ShapeView) -> ObjectWriter {
     let object = ObjectWriter::default().field("shape", &shape.name()).field("kind", &shape.kind());
     let null_texts = Some(shape.failed_texts()).filter(|names| !names.is_empty());
-    object.values(&shape.values()).optional("null_texts", null_texts)
+    object.values(&shape.given_values()).optional("null_texts", null_texts)
 }
 
 /// A constraint, with what it computes if it is active.

@@ -9,7 +9,7 @@ use crate::ObjectWriter;
 pub fn problem_json(problem: &Problem) -> ObjectWriter {
     let subject = match problem.kind {
         ProblemKind::Check => "check",
-        ProblemKind::Waiting | ProblemKind::Slope => "constraint",
+        ProblemKind::Waiting | ProblemKind::Slope | ProblemKind::Bound => "constraint",
         ProblemKind::Error | ProblemKind::Negative | ProblemKind::Flat | ProblemKind::Branch => "attr",
         ProblemKind::Loose | ProblemKind::Unset | ProblemKind::Twin => "attr",
         ProblemKind::Overlap | ProblemKind::Through | ProblemKind::Tag => "shape",

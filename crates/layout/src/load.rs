@@ -33,6 +33,8 @@ pub struct Load {
     pub withheld: Vec<usize>,
     /// The times that the loads before it have really been given.
     pub times: Vec<u64>,
+    /// What its import [leaves off](crate::Request::LeaveOff).
+    pub left_off: Vec<crate::Reading>,
 }
 
 impl std::fmt::Debug for Load {

@@ -68,6 +68,8 @@ pub enum Request {
     Verbatim,
     /// Gives a shape ranks that were recorded earlier, and which its batch's ties then leave alone. Below level 8 it does nothing.
     Rank { shape: String, ranks: Ranks },
+    /// Says that its batch means something else by some attributes, and so does not turn them on. Refused where they count.
+    LeaveOff(crate::Reading),
 }
 
 /// A shape's [recorded ranks](crate::raw::RECORDED_RANKS), in that order.

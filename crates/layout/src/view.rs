@@ -8,7 +8,7 @@ mod trace;
 
 use std::borrow::Cow;
 
-use loft_solver::{Attr, Con, ERROR};
+use loft_solver::{ABSENT, Attr, Con, ERROR};
 
 pub use self::check::CheckView;
 pub use self::inspect::{AttributeView, attributes_in, rename_shapes};
@@ -52,6 +52,22 @@ impl<'a> ShapeView<'a> {
         let layout = self.layout;
         let value = |(field, attr)| (layout.field_name(self.shape, field), self.layout.shown(attr));
         layout.shown_attrs(self.shape).map(value).collect()
+    }
+
+    /// The same as a file has them: without a pipe's heights that are 0 only since an equation names them.
+    pub fn given_values(&self) -> Vec<(Cow<'a, str>, Value)> {
+        let (layout, mut values) = (self.layout, self.values());
+        if layout.reads(crate::Reading::Heights) && self.kind() == crate::raw::PIPE_KIND {
+            let is_unset = |attr| match layout.solver.cell(attr) {
+                Some(cell) => layout.is_unset(cell),
+                None => layout.is_unwritten(attr) || layout.attribute_view(attr).written_value() == ABSENT,
+            };
+            let is_unset = |name| layout.attr_named(self.shape, name).is_some_and(|it| is_unset(it.1));
+            for name in ["z1", "z2"].into_iter().filter(|it| is_unset(*it)) {
+                values.retain(|it| it.0 != name);
+            }
+        }
+        values
     }
 
     /// The further attributes that hold text and are in error, whose type their value does not show.

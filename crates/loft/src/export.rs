@@ -174,13 +174,14 @@ impl Output {
             ..ExportOptions::default()
         };
         let write = |file: &mut dyn Write| export_with(layout, format, query.as_ref(), &options, file);
-        let Some(Exported { shapes, left_out, shortfall, .. }) = write_to(self.output.as_deref(), write)?
+        let Some(Exported { shapes, left_out, shortfall, note }) = write_to(self.output.as_deref(), write)?
         else {
             return Ok(ExitCode::SUCCESS);
         };
         let is_unsaid = matches!(shortfall, Some(Shortfall::Unsaid(_)));
         self.absence.iter().filter(|_| !is_unsaid).for_each(|absence| eprintln!("loft: made {absence}"));
         shortfall.iter().for_each(|shortfall| eprintln!("loft: {shortfall}"));
+        note.inspect(|note| eprintln!("loft: {note}"));
         if let Some(first) = left_out.first() {
             let count = left_out.len();
             eprintln!("loft: left out {count} shapes, such as {first:?}, whose place or size is an error");

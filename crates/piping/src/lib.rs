@@ -15,6 +15,7 @@ mod nearby;
 mod order;
 mod overlaps;
 mod problem;
+pub mod relations;
 mod reversal;
 mod runs;
 mod seats;

@@ -3,6 +3,7 @@
 use loft_layout::Field;
 use loft_solver::Con;
 
+use crate::relations::bounds::{formulas_of, is_outdated};
 use crate::spec::ROW_KIND;
 use crate::{CheckPiping, Nearby, Plant, Problem, ProblemKind};
 
@@ -80,6 +81,23 @@ impl Plant<'_> {
         })
     }
 
+    fn bound_problems(self, shape: u32) -> impl Iterator<Item = Problem> {
+        let formulas = self.layout.shape_at(shape).into_iter().flat_map(formulas_of);
+        formulas.filter(is_outdated).map(move |formula| {
+            let name = self.raw().shape_name(shape);
+            Problem {
+                kind: ProblemKind::Bound,
+                subject: formula.name().into(),
+                id: formula.id(),
+                by: None,
+                message: format!("{name} is still pushed by a bound that a colleague has removed or untied"),
+                shapes: vec![name.into()],
+                gap: None,
+                remedy: None,
+            }
+        })
+    }
+
     fn double_problem(self, shape: u32) -> Option<Problem> {
         let shape = self.layout.shape_at(shape)?;
         let made_apart = || {
@@ -140,7 +158,7 @@ impl Plant<'_> {
         );
         found.extend(self.raw().attrs(shape).filter_map(|(field, attr)| self.value_problem(field, attr)));
         found.extend(self.flatness(shape));
-        found.extend(self.slope_problems(shape));
+        found.extend(self.slope_problems(shape).chain(self.bound_problems(shape)));
         found.extend(self.parts_of(shape).filter_map(|part| self.problem_at(part)));
         // It has the name of the problem of a fitting that is off its pipe.
         let is_new = |new: &Problem| found.last().is_none_or(|it| it.order() != new.order());

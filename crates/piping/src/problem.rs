@@ -52,6 +52,8 @@ pub enum ProblemKind {
     Short,
     /// A frozen pipe is cut by something that is not frozen.
     Recut,
+    /// A bound that has been removed is still in the formula that pushes a shape.
+    Bound,
 }
 
 impl ProblemKind {
@@ -86,6 +88,7 @@ impl ProblemKind {
             Self::Joint => "joint",
             Self::Short => "short",
             Self::Recut => "recut",
+            Self::Bound => "bound",
         }
     }
 }

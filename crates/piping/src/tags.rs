@@ -22,7 +22,11 @@ fn looks_like_a_tag(label: &str) -> bool {
 }
 
 pub(crate) fn tag_of(shape: ShapeView<'_>) -> Option<Cow<'_, str>> {
-    EQUIPMENT.contains(&shape.kind()).then_some(())?;
+    EQUIPMENT.contains(&shape.kind()).then(|| stated_tag(shape))?
+}
+
+/// The same for any shape. A pipe's is that of its line, which others share.
+pub(crate) fn stated_tag(shape: ShapeView<'_>) -> Option<Cow<'_, str>> {
     let text = |name| Some(tidied(shape.attribute(name)?.text()?.trim())).filter(|it| !it.is_empty());
     text(TAGS[0])
         .or_else(|| text(TAGS[1]).filter(|it| looks_like_a_tag(it) && Some(it) != text("part").as_ref()))

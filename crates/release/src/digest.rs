@@ -7,9 +7,9 @@ use std::io::{self, BufRead, BufWriter};
 use std::str::FromStr;
 
 use anyhow::{Context, Result, bail};
-use loft_exchange::{FacingRule, Format, export, state_facings};
-use loft_formats::Lines;
-use loft_layout::Layout;
+use loft_exchange::{FacingRule, export_released, state_facings};
+use loft_formats::{Lines, left_off_line};
+use loft_layout::{Layout, Reading};
 use loft_query::Query;
 use serde::{Deserialize, Serialize};
 
@@ -26,7 +26,7 @@ impl Digest {
 
     /// The digest of the layout file of the shapes that match a query.
     pub fn of_part(layout: &Layout, part: &Query) -> Self {
-        Self::of_written(|output| export(layout, Format::Jsonl, Some(part), output).map(drop))
+        Self::of_written(|output| export_released(layout, part, output).map(drop))
     }
 
     /// Readies a stored layout for the exports of the part that was released with this digest. Fails unless it comes to that.
@@ -58,11 +58,20 @@ impl Digest {
     }
 }
 
-/// The digest of a layout file. A byte-order mark, line endings and blank lines do not count.
+/// The digest of a layout file. A byte-order mark, line endings, blank lines and [what is left off](left_off_line) do not count.
+///
+/// ```
+/// let digest = |file: &str| loft_release::digest_of_file(file.as_bytes()).unwrap();
+/// assert_eq!(digest("{}\n{\"left_off\":\"specs\"}\n"), digest("{}\n"));
+/// ```
 pub fn digest_of_file(file: impl BufRead) -> Result<Digest> {
     let (mut lines, mut hasher) = (Lines::new(file), blake3::Hasher::new());
+    let passed = Reading::ALL.map(left_off_line);
     while let Some((number, line)) = lines.next_line()? {
-        hasher.update(line.map_err(|error| error.on_line(number))?.as_bytes()).update(b"\n");
+        let line = line.map_err(|error| error.on_line(number))?;
+        if !passed.iter().any(|it| it == line) {
+            hasher.update(line.as_bytes()).update(b"\n");
+        }
     }
     Ok(Digest(hasher.finalize().into()))
 }

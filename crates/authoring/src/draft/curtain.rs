@@ -44,6 +44,7 @@ impl Draft<'_> {
                 if !self.ops.is_empty() {
                     return Err(Refusal::malformed("a load is an edit by itself"));
                 }
+                load.left_off.iter().try_for_each(|&it| self.leave_off(it))?;
                 let ops = load.ops(self.context.edit).map_err(|it| Refusal::malformed(it.to_string()))?;
                 let edit = self.context.edit;
                 self.ops.reserve(ops.len() + 1);

@@ -38,6 +38,7 @@ pub use self::order::has_unrecorded_order;
 use self::relate::Definition;
 use self::removals::Doomed;
 use self::tidy::Untidy;
+pub use self::tidy::renewing_bounds;
 use self::undo::Undo;
 
 /// An edit that has been applied and solved on its author's copy.
@@ -362,6 +363,7 @@ impl Draft<'_> {
             Request::Rank { shape, ranks } => self.give_ranks(shape, *ranks),
             Request::Shift => Ok(()),
             &Request::TurnOn(reading) => self.turn_on(reading),
+            &Request::LeaveOff(reading) => self.leave_off(reading),
             Request::Verbatim => {
                 self.is_verbatim = true;
                 Ok(())

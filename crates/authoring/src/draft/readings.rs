@@ -17,6 +17,20 @@ impl Draft<'_> {
         self.push(Op::TurnOn(reading))
     }
 
+    pub(super) fn leave_off(&mut self, reading: Reading) -> Result<(), Refusal> {
+        if self.layout.reads(reading) {
+            let (what, names) = (reading.as_str(), reading.names().join(", "));
+            let cause = format!(
+                "{what} count in this layout, and did not where this comes from. If its {names} mean the same, take out \
+                 its line with \"left_off\", or else rename them"
+            );
+            return Err(Refusal::new(Reason::Conflict, cause));
+        }
+        let in_use = self.passed_names.get_or_insert(Reading::ALL.map(|it| self.layout.passes_over(it)));
+        in_use[reading as usize] = true;
+        Ok(())
+    }
+
     /// Notes which names are in use for something else, before the first op that could bring one in.
     #[inline]
     pub(super) fn note_names_in_use(&mut self, op: &Op) {

@@ -16,7 +16,7 @@ use super::relate::Definition;
 use crate::blanks::terms_of;
 use crate::free_id;
 use crate::relations::bounds::{
-    Bounded, Effect, Limit, effect_on, formula, pushed_by, wanted_by, wanted_for,
+    Bounded, Effect, Limit, effect_on, formula, formulas_in, is_outdated, pushed_by, wanted_by, wanted_for,
 };
 use crate::relations::forms::UNNAMED;
 use crate::relations::{bounds_of, enforcer_of, keeper_of};
@@ -129,6 +129,35 @@ impl Plan {
             is_required,
         }
     }
+}
+
+/// The edit that makes a formula anew from the bounds that there are now, if there is one that [needs it](is_outdated).
+/// It moves nothing. Solve first.
+pub fn renewing_bounds(layout: &Layout) -> Option<Request> {
+    formulas_in(layout).into_iter().find_map(|old| {
+        let (anchor, wanted) = (old.output()?, wanted_by(&old)?);
+        // Whoever removed the last bound that they knew of took that away, and kept the anchor where it was.
+        let is_lost = layout.raw().is_unset(wanted.attr());
+        let is_free = || !anchor.shape().is_frozen() && layout.holds().on(wanted.attr()) == Hold::Free;
+        ((is_lost || is_outdated(&old)) && is_free()).then_some(())?;
+        let solver = layout.raw().solver();
+        let here = if is_lost { solver.wished(anchor.attr()) } else { solver.value(anchor.attr()) };
+        let here = Value::Number(Some(here).filter(|&it| in_range(it))?);
+        let set = |name, value| Request::Set { values: vec![(name, value)] };
+        let mut requests = vec![Request::Verbatim];
+        requests.extend(is_lost.then(|| set(wanted.name(), here.clone())));
+        requests.push(Request::Remove { constraint: old.name().into() });
+        match Plan::of(layout, anchor, &mut Untidy::default()).new {
+            Some((name, eq)) => {
+                let is_taken = |id: &str| id != old.name() && layout.constraint(id).is_some();
+                let constraint = if is_taken(&name) { free_id(&name, is_taken) } else { name };
+                requests.push(set(wanted.name(), here));
+                requests.push(Request::Define { constraint, eq, adjust: None, computes: None });
+            }
+            None => requests.push(set(wanted.name(), Value::Absent)),
+        }
+        Some(Request::Batch(requests))
+    })
 }
 
 /// Whether a formula with a limit would close no loop, and meet no lock but the one that it replaces.

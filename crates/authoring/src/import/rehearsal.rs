@@ -17,7 +17,7 @@ const PIPES_PER_RECORD: usize = LOAD_WEIGHT / 16;
 pub(super) const GESTURE: Gesture = Gesture { number: 0, role: Role::Do };
 
 fn packed((edit, _): (Edit, Request)) -> Load {
-    Load { rehearsed: edit.encode().into(), withheld: Vec::new(), times: Vec::new() }
+    Load { rehearsed: edit.encode().into(), withheld: Vec::new(), times: Vec::new(), left_off: Vec::new() }
 }
 
 /// An import in the making. Nothing else may edit its layout meanwhile.
@@ -31,6 +31,7 @@ pub struct Rehearsal {
     outward: BTreeSet<Id>,
     /// Each op that says which formula has [given](Op::Given) an attribute, with that formula.
     givens: Vec<(Id, Id)>,
+    left_off: Vec<Reading>,
     /// How many of its definitions did not hold on the values that they found.
     pub moved: usize,
 }
@@ -38,8 +39,8 @@ pub struct Rehearsal {
 impl Rehearsal {
     /// Starts one, in which `writer` makes the edits.
     pub fn new(layout: &Layout, writer: Writer) -> Self {
-        let (loads, last, outward, givens, moved) = Default::default();
-        Self { writer, first_us: layout.latest_time() + 1, loads, last, outward, givens, moved }
+        let (loads, last, outward, givens, left_off, moved) = Default::default();
+        Self { writer, first_us: layout.latest_time() + 1, loads, last, outward, givens, left_off, moved }
     }
 
     /// Whether it made what has an identity.
@@ -48,7 +49,11 @@ impl Rehearsal {
     }
 
     /// Makes the next load. Its requests may make things, and write to the shapes that the import has made.
-    pub fn add(&mut self, layout: &mut Layout, requests: Vec<Request>) -> Result<(), Refusal> {
+    pub fn add(&mut self, layout: &mut Layout, mut requests: Vec<Request>) -> Result<(), Refusal> {
+        self.left_off
+            .extend(Reading::ALL.into_iter().filter(|&it| requests.contains(&Request::LeaveOff(it))));
+        // Any load may be the first that has such an attribute.
+        requests.extend(self.left_off.iter().copied().map(Request::LeaveOff));
         let (request, last) = (Request::Batch(requests).in_gesture(GESTURE), self.last.take());
         let crew = Crew::for_items(last.as_ref().map_or(0, |(edit, _)| THING_WEIGHT * edit.ops.len()));
         let in_use = Reading::ALL.map(|it| layout.passes_over(it));
@@ -60,7 +65,7 @@ impl Rehearsal {
         assert_eq!(authored.edit.time, self.first_us + self.loads.len() as u64, "somebody else has edited");
         // The load itself will turn them on, when it is made for good.
         for (reading, was_in_use) in Reading::ALL.into_iter().zip(in_use) {
-            if !was_in_use && layout.passes_over(reading) {
+            if !was_in_use && layout.passes_over(reading) && !self.left_off.contains(&reading) {
                 layout.raw_mut().set_reading(reading, true);
             }
         }
@@ -122,6 +127,7 @@ impl Rehearsal {
     pub fn finish(mut self, layout: &Layout) -> Delivery {
         let (raw, withheld) = (layout.raw(), self.withheld(layout));
         self.loads.extend(self.last.take().map(packed));
+        self.loads.iter_mut().for_each(|it| it.left_off.clone_from(&self.left_off));
         let (mut flow, mut ties) = (raw.solver().flow(), Vec::new());
         for id in withheld {
             let load = &mut self.loads[(id.time() - self.first_us) as usize];

@@ -162,6 +162,7 @@ impl Step {
                 | Request::RecordOrder { .. }
                 | Request::Rank { .. }
                 | Request::TurnOn(_)
+                | Request::LeaveOff(_)
                 | Request::Verbatim
                 | Request::TakeBack { .. }
                 | Request::Freeze { .. }

@@ -214,8 +214,9 @@ fn by_ruler(desk: &Desk, pipes: &[Pipe]) -> Option<(Account, f64)> {
             [_] => continue,
             [one, other] => {
                 let turn = (-dot(one.1, other.1)).clamp(-1.0, 1.0).acos();
+                let is_that = |(angle, slack): (f64, f64)| (turn.to_degrees() - angle).abs() < slack + 0.0005;
                 let (name, take_out) =
-                    match [0.0, 45.0, 90.0].iter().position(|it| (turn.to_degrees() - it).abs() <= 0.0505) {
+                    match [(0.0, 3.0), (45.0, 0.05), (90.0, 0.05)].into_iter().position(is_that) {
                         Some(0) if largest == smallest => {
                             account.weld(largest, 1);
                             continue;

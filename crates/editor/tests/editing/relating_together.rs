@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use loft_authoring::{Authoring, enforcer_of};
 use loft_layout::{Layout, Request, Value, Writer, linear_terms};
-use loft_piping::CheckPiping;
+use loft_piping::{CheckPiping, LayoutPiping, ProblemKind};
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 use serde_json::json;
@@ -182,6 +182,7 @@ fn alone_every_gesture_keeps_the_relations_and_is_undone_exactly() {
                 }
             }
             desk.judge();
+            assert_eq!(loft_authoring::renewing_bounds(&desk.host.layout), None, "{context}");
         }
         assert_survives_a_file(&desk.host.layout, seed);
     }
@@ -192,7 +193,7 @@ fn alone_every_gesture_keeps_the_relations_and_is_undone_exactly() {
 #[test]
 fn together_each_relation_holds_or_is_listed_on_every_copy_and_after_settlement() {
     use Deed::*;
-    let (mut held, mut listed) = (0, 0);
+    let (mut held, mut listed, mut renewed) = (0, 0, 0);
     for seed in seeds(120) {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         let mut yard =
@@ -228,7 +229,25 @@ fn together_each_relation_holds_or_is_listed_on_every_copy_and_after_settlement(
         }
         settled.values().for_each(|it| *(if it[1] { &mut listed } else { &mut held }) += 1);
         assert_survives_a_file(&yard.live, seed);
+        renewed += yard.sweep();
+        relations(&yard.live, seed);
+        let is_left = yard.live.problems().iter().any(|it| it.kind == ProblemKind::Bound);
+        assert!(!is_left || yard.live.freezes().next().is_some(), "seed {seed}");
     }
-    eprintln!("{held} held, {listed} listed");
+    eprintln!("{held} held, {listed} listed, {renewed} renewed");
     assert!(held > 100 && listed > 10);
+}
+
+/// To divide a corrected keep, settlement takes back that write, and then the tie that names it.
+#[test]
+fn settlement_takes_a_late_edit_that_makes_a_shape_and_ties_it_and_then_moves_it() {
+    let mut yard = Yard::new(&["B.x = A.right + 200"]);
+    yard.at(1).edit(json!({"op": "batch", "edits": [
+        {"op": "create", "shape": "N", "kind": "box", "x": -150, "w": 100, "h": 100},
+        {"op": "define", "constraint": "late", "eq": "A.x = N.right + 50"},
+        {"op": "set", "values": {"N.x": -500}},
+    ]}));
+    yard.at(0).call("remove", json!({"constraint": "c1"}));
+    yard.send(&[0]);
+    assert_eq!(yard.settled(["N.x", "A.x", "B.x"]), [-500.0, -350.0, -50.0]);
 }

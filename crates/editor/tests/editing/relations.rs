@@ -1,5 +1,6 @@
 //! Relations that look like loops, and bounds, as one person makes and uses them.
 
+use loft_piping::{LayoutPiping, ProblemKind};
 use serde_json::{Value as Json, json};
 
 use crate::desk::Desk;
@@ -197,15 +198,51 @@ fn of_two_bounds_at_once_the_loser_is_told_and_can_apply_it_again() {
     assert_eq!(yard.settled(["B.x"]), [150.0]);
 }
 
-#[test]
-#[should_panic(expected = "the bound that was removed still holds it back")]
-fn a_bound_that_is_removed_while_a_colleague_adds_another_stops_pushing() {
+/// Boxes A, B and C with some bounds, once two people have each made an edit unheard. Until a server's sweep, it is listed.
+fn after_a_race(bounds: &[Json], edits: [&Json; 2]) -> crate::yard::Yard {
     let mut yard = crate::yard::Yard::new(&[]);
-    yard.at(0).edit(json!({"op": "define", "constraint": "low", "eq": "B.x >= A.right + 50"}));
+    bounds.iter().for_each(|it| yard.at(0).edit(it.clone()));
     yard.settled([]);
-    yard.at(0).edit(json!({"op": "remove", "constraint": "low"}));
-    yard.at(1).edit(json!({"op": "define", "constraint": "high", "eq": "B.right <= C.x - 50"}));
+    edits.into_iter().enumerate().for_each(|(who, it)| yard.at(who).edit(it.clone()));
     yard.settled([]);
-    yard.at(0).edit(json!({"op": "set", "values": {"B.x": 0}}));
-    assert_eq!(yard.settled(["B.x"]), [0.0], "the bound that was removed still holds it back");
+    assert!(yard.live.problems().iter().any(|it| it.kind == ProblemKind::Bound), "{edits:?}");
+    yard.sweep();
+    assert_eq!((yard.settled(["B.x"]), yard.live.problems()), ([300.0], Vec::new()), "{edits:?}");
+    yard
+}
+
+#[test]
+fn a_bound_that_is_removed_while_a_colleague_adds_or_removes_another_stops_pushing() {
+    let bounds = [("low", "B.x >= A.right + 50"), ("high", "B.right <= C.x - 50")];
+    let [no_low, no_high] = bounds.map(|(id, _)| json!({"op": "remove", "constraint": id}));
+    let both @ [low, high] = &bounds.map(|(id, eq)| json!({"op": "define", "constraint": id, "eq": eq}));
+    let room = |mut yard: crate::yard::Yard| {
+        [0, 900].map(|x| {
+            yard.at(0).edit(json!({"op": "set", "values": {"B.x": x}}));
+            yard.settled(["B.x"])[0]
+        })
+    };
+    for edits in [[&no_low, high], [high, &no_low]] {
+        assert_eq!(room(after_a_race(std::slice::from_ref(low), edits)), [0.0, 450.0]);
+    }
+    assert_eq!(room(after_a_race(both, [&no_low, &no_high])), [0.0, 900.0]);
+}
+
+#[test]
+fn a_formula_that_was_typed_needs_no_bound() {
+    let mut desk = Desk::boxes(&[(0, 0), (300, 0)], &[]);
+    desk.edit(json!({"op": "set", "values": {"B.wanted_x": 300}}));
+    desk.edit(json!({"op": "define", "constraint": "own", "eq": "B.x := max(B.wanted_x, A.x + 150)"}));
+    let layout = &desk.host.layout;
+    assert_eq!((layout.problems(), loft_authoring::renewing_bounds(layout)), (Vec::new(), None));
+}
+
+#[test]
+fn a_bound_does_not_push_through_a_tie_that_was_removed_meanwhile() {
+    let define = |id, eq| json!({"op": "define", "constraint": id, "eq": eq});
+    let before = [define("low", "B.x >= A.right + 50"), define("tie", "C.x = B.right + 200")];
+    let edits = [&json!({"op": "remove", "constraint": "tie"}), &define("high", "C.x <= A.x + 700")];
+    let mut yard = after_a_race(&before, edits);
+    yard.at(0).edit(json!({"op": "set", "values": {"B.x": 900}}));
+    assert_eq!(yard.settled(["B.x", "C.x"]), [900.0, 600.0]);
 }

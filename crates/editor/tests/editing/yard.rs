@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use loft_authoring::Authoring;
 use loft_layout::{Edit, Layout, Priority, Ruling, Writer, WrittenBy};
 use loft_settlement::lost::{Entry, Row, Work};
 use loft_settlement::{Retention, Trailing};
@@ -85,6 +86,18 @@ impl Yard {
                 _ => false,
             })
         });
+    }
+
+    /// Does for bounds what the arbiter's server does every few seconds, and says how many edits that took.
+    pub fn sweep(&mut self) -> usize {
+        let mut count = 0;
+        while let Some(request) = loft_authoring::renewing_bounds(&self.live) {
+            let edit = self.live.rehearse(Writer::from_random(77), self.now_us + 1, &request).unwrap().edit;
+            self.cut(vec![edit]);
+            count += 1;
+            assert!(count < 100, "the sweep does not end");
+        }
+        count
     }
 
     /// Settles all that some people have done, in one cut.

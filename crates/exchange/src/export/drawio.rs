@@ -76,7 +76,7 @@ fn open_object(print: &Print, constraints: String, output: &mut impl Write) -> i
     data = data.field("kind", print.shape.kind());
     let failed = print.shape.failed_texts();
     data = data.optional("null_texts", (!failed.is_empty()).then_some(failed));
-    for (field, value) in print.shape.values() {
+    for (field, value) in print.shape.given_values() {
         match (&*field, &value) {
             ("x" | "y" | "x1" | "y1" | "x2" | "y2", _) => {}
             ("w" | "h", Value::Number(0..)) if print.symbol() != "pipe" => {}

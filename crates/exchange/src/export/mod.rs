@@ -22,7 +22,7 @@ use std::path::Path;
 use std::str::FromStr;
 
 use loft_formats::Lack;
-use loft_layout::{Layout, ShapeView};
+use loft_layout::{Layout, Reading, ShapeView};
 use loft_query::{Matcher, Query};
 
 use self::imprint::Imprint;
@@ -30,6 +30,7 @@ use self::parts::Columns;
 use self::pdf::tiles::{Paper, Reduction};
 use self::sheet::Sheet;
 use crate::Caveat;
+use crate::allowances::is_passed_over;
 use crate::spools::Making;
 
 /// A format that a layout can be written in.
@@ -125,6 +126,7 @@ pub struct Exported {
     /// What else it lacks.
     pub shortfall: Option<Shortfall>,
     /// For a bill, a sentence about a name in its query that is perhaps misspelt, or else about an old release's allowances.
+    /// For a release's layout file, one about what is not turned on.
     pub note: Option<String>,
 }
 
@@ -253,7 +255,8 @@ pub fn export_with(
     let output = &mut BufWriter::with_capacity(1 << 16, output);
     let write: fn(&Sheet, &mut BufWriter<_>) -> io::Result<Option<Shortfall>> = match format {
         Format::Jsonl | Format::ShownJsonl => {
-            let exported = layout_file(layout, format, query, &options.lacks, output)?;
+            let exported =
+                layout_file(layout, format, query, &options.lacks, options.release.is_some(), output)?;
             return Ok(Exported { shortfall: exported.shortfall.or(options.unsaid()), ..exported });
         }
         Format::Pcf | Format::Spools => return for_the_shop(layout, format, query, options, output),
@@ -272,6 +275,11 @@ pub fn export_with(
     let shortfall = write(&sheet, output)?.or(options.unsaid().filter(|_| has_no_rows));
     output.flush()?;
     Ok(Exported { shapes: sheet.prints.len(), left_out, shortfall, note: None })
+}
+
+/// Writes the layout file of a part as a release has it.
+pub fn export_released(layout: &Layout, part: &Query, output: impl Write) -> io::Result<Exported> {
+    layout_file(layout, Format::Jsonl, Some(part), &[], true, output)
 }
 
 /// A part has the pipes that its bill counts.
@@ -302,6 +310,7 @@ fn layout_file(
     format: Format,
     query: Option<&Query>,
     lacks: &[Lack],
+    is_released: bool,
     mut output: impl Write,
 ) -> io::Result<Exported> {
     let mut is_held = vec![query.is_none(); layout.shape_slots() as usize];
@@ -317,6 +326,18 @@ fn layout_file(
         return Ok(Exported { shapes, shortfall: Some(Shortfall::Fittings(lacks)), ..Exported::default() });
     }
     lacks.iter().try_for_each(|it| writeln!(output, "{}", it.line()))?;
+    let is_off = |&reading: &Reading| {
+        layout.passes_over(reading) && layout.shapes().any(|it| holds(it) && is_passed_over(it, reading))
+    };
+    let lines = Vec::from_iter(Reading::ALL.into_iter().filter(is_off).map(loft_formats::left_off_line));
+    // A release's file is just what its digest covers, which servers of 0.5.0 must agree on.
+    lines.iter().filter(|_| !is_released).try_for_each(|line| writeln!(output, "{line}"))?;
     output.flush()?;
-    Ok(Exported { shapes, ..Exported::default() })
+    let note = (is_released && !lines.is_empty()).then(|| {
+        format!(
+            "before you import this file or cut from it, add what a release's cannot say: {}",
+            lines.join(" and ")
+        )
+    });
+    Ok(Exported { shapes, note, ..Exported::default() })
 }

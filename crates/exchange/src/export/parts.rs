@@ -77,7 +77,7 @@ pub fn write(sheet: &Sheet, output: &mut impl Write) -> io::Result<Option<Shortf
 fn further_names(sheet: &Sheet) -> Vec<String> {
     let mut counts = FxHashMap::<_, usize>::default();
     for Print { shape, .. } in &sheet.prints {
-        for (name, _) in shape.values().into_iter().skip(Field::standard(shape.kind()).len()) {
+        for (name, _) in shape.given_values().into_iter().skip(Field::standard(shape.kind()).len()) {
             *counts.entry(name).or_default() += 1;
         }
     }

@@ -457,3 +457,139 @@ fn in_any_other_layout_the_first_edit_that_has_them_turns_them_on() {
     let (large, _) = open("large.jsonl", String::from_iter((0..40_000).map(line)));
     assert!(Layout::load(&large.snapshot()).unwrap().reads(Reading::Heights));
 }
+
+#[test]
+fn a_slight_turn_is_taken_in_one_weld() {
+    let falling = |fall: i64, bore| piping(&[MAIN, ([2000, 0, 0], [4000, 0, -fall], bore)]);
+    assert_eq!(cuts(&falling(20, 50)), ["A 1999 weld", "B weld 1999.1"]);
+    assert_eq!(bill(&falling(20, 50)), ["2 pipe 50 3998.1", "1 weld 50"]);
+    assert_eq!(cuts(&falling(20, 80)), ["A 1953.5 reducer", "B reducer 1953.6"]);
+    // These turn by 2.977 and 3.005 degrees.
+    assert_eq!([104, 105].map(|fall| bill(&falling(fall, 50)).pop().unwrap()), ["1 weld 50", "2 weld 50"]);
+}
+
+/// Joins N, a pipe in line or a tank, to the end of A.
+fn join(layout: &mut Layout, is_pipe: bool) -> Vec<Edit> {
+    let (create, x, y) = match is_pipe {
+        true => (
+            json!({"op": "create", "shape": "N", "kind": "pipe", "spec": "CS150", "bore": 50,
+                "x1": 2000, "x2": 3000, "end_open": "open"}),
+            "x1",
+            "y1",
+        ),
+        false => (
+            json!({"op": "create", "shape": "N", "kind": "tank", "x": 2000, "y": -50, "w": 100, "h": 100}),
+            "x",
+            "cy",
+        ),
+    };
+    let ties = [("x", format!("N.{x} = A.x2")), ("y", format!("N.{y} = A.y2"))];
+    let ties = ties.map(|(id, eq)| json!({"op": "define", "constraint": id, "eq": eq}));
+    [create].into_iter().chain(ties).map(|it| edit(layout, it)).collect()
+}
+
+#[test]
+#[should_panic(expected = "its cut has changed unlisted")]
+fn a_swap_at_a_straight_weld_that_is_older_than_the_freeze_and_comes_after_it_is_a_problem() {
+    let mut layout = piping(&[MAIN]);
+    set(&mut layout, json!({"A.end_open": ""}));
+    join(&mut layout, true);
+    let mut apart = layout.clone();
+    let swap = [vec![edit(&mut apart, json!({"op": "delete", "shape": "N"}))], join(&mut apart, false)];
+    let later = loft_formats::parse_edit(r#"{"op":"set","values":{"A.label":"later"}}"#).unwrap();
+    layout.author(Writer::from_random(3), apart.latest_time() + 1, &later).unwrap();
+    freeze(&mut layout, "id = A");
+    let before = cuts(&layout);
+    swap.iter().flatten().for_each(|it| {
+        layout.apply(it);
+    });
+    judge(&mut layout);
+    assert!(cuts(&layout)[0] == before[0] || problems(&layout) != NOTHING, "its cut has changed unlisted");
+}
+
+#[test]
+fn a_frozen_pipe_that_gains_or_loses_its_half_of_a_straight_weld_is_a_problem() {
+    for is_pipe in [true, false] {
+        let mut layout = piping(&[MAIN]);
+        set(&mut layout, json!({"A.end_open": ""}));
+        join(&mut layout, is_pipe);
+        freeze(&mut layout, "id = A");
+        let before = cuts(&layout);
+        assert_eq!(problems(&layout), NOTHING);
+        edit(&mut layout, json!({"op": "delete", "shape": "N"}));
+        join(&mut layout, !is_pipe);
+        let listed = problems(&layout);
+        assert_ne!(cuts(&layout)[0], before[0]);
+        assert!(listed.len() == 1 && listed[0].contains("has been joined to N since"), "{listed:?}");
+        edit(&mut layout, json!({"op": "freeze", "freeze": "again", "shapes": ["A"]}));
+        judge(&mut layout);
+        assert_eq!(problems(&layout), NOTHING);
+    }
+}
+
+/// So many pipes from before 0.6.0, which mean something else by `z2` and `spec`.
+fn stored(count: i64) -> Layout {
+    let pipe = |n| {
+        json!({"op": "create", "shape": format!("P{n}"), "kind": "pipe", "x2": 400, "y1": 99 * n, "y2": 99 * n,
+                "bore": 50, "z2": 300, "spec": "A106"})
+    };
+    let batch = json!({"op": "batch", "edits": Vec::from_iter((0..count).map(pipe))});
+    let (mut layout, request) = (Layout::new(), loft_formats::parse_edit(&batch.to_string()).unwrap());
+    layout.authoring_at_level_7(true, |it| it.author(Writer::from_random(1), 0, &request)).unwrap();
+    layout
+}
+
+#[test]
+#[should_panic(expected = "the release's file is cut otherwise")]
+fn the_file_of_a_release_is_cut_as_the_release_is() {
+    let (layout, mut file) = (stored(1), Vec::new());
+    let exported = loft_exchange::export_released(&layout, &"id = P0".parse().unwrap(), &mut file).unwrap();
+    assert!(exported.note.unwrap().ends_with(r#"{"left_off":"heights"} and {"left_off":"specs"}"#));
+    assert_eq!(cuts(&open("release.jsonl", file).0), cuts(&layout), "the release's file is cut otherwise");
+}
+
+#[test]
+fn a_layout_file_says_what_is_not_turned_on() {
+    let said = |layout: &Layout| paper(layout, Listing::Cuts, &["length_mm", "allowances"]);
+    let mut layout = stored(1);
+    for _ in 0..2 {
+        let file = export(&layout, Format::Jsonl, None);
+        let (again, _) = open("again.jsonl", &file);
+        assert_eq!((said(&again), export(&again, Format::Jsonl, None)), (said(&layout), file.clone()));
+        let refusal = import(&mut skid(), "old.jsonl", file.replace("P0", "Old")).unwrap_err();
+        assert!(refusal.contains("count in this layout"), "{refusal}");
+        edit(&mut layout, json!({"op": "turn_on", "what": "heights"}));
+    }
+
+    // A large file is sent in loads.
+    let (file, mut live) = (export(&stored(30_000), Format::Jsonl, None), Layout::new());
+    let incoming = Incoming::read("large.jsonl".as_ref(), 0, file.as_bytes(), Default::default()).unwrap();
+    let (mut plan, mut clone) = (incoming.plan(&live).unwrap(), live.clone());
+    assert!(plan.is_large());
+    let mut delivery = plan.rehearse(&mut clone, |_, _| {}).unwrap();
+    let writer = Writer::from_random(5);
+    while delivery.progress().0 < delivery.progress().1 {
+        if let loft_authoring::Next::Make(request) = delivery.next(&live, writer).unwrap() {
+            live.author(writer, 0, &request).unwrap();
+        }
+    }
+    assert_eq!([&clone, &live].map(|layout| Reading::ALL.map(|it| layout.passes_over(it))), [[true; 2]; 2]);
+}
+
+#[test]
+fn heights_that_only_a_length_names_are_not_exported() {
+    let (mut layout, _) = open("pipes.jsonl", r#"{"shape":"P","kind":"pipe","x2":400,"bore":50}"#);
+    edit(&mut layout, json!({"op": "check", "check": "k", "rule": "P.length >= 500"}));
+    edit(&mut layout, json!({"op": "create", "shape": "Q", "kind": "pipe", "y2": 30}));
+    edit(&mut layout, json!({"op": "define", "constraint": "c", "eq": "Q.bore := Q.length"}));
+    let file = export(&layout, Format::Jsonl, None);
+    assert!(
+        !file.contains(r#""z1""#) && !export(&layout, Format::Drawio, None).contains("z1&quot;:"),
+        "{file}"
+    );
+    let (mut again, _) = open("again.jsonl", &file);
+    assert_eq!(export(&again, Format::Jsonl, None), file);
+    set(&mut again, json!({"P.z1": 0, "P.z2": 300}));
+    assert_eq!(again.check("k").unwrap().outcome(), loft_layout::raw::Outcome::Holds);
+    assert!(export(&again, Format::Jsonl, None).contains(r#""z1":0,"z2":300"#));
+}

@@ -156,9 +156,9 @@ fn the_components_of_a_pcf_meet_end_to_end() {
 
 #[test]
 fn a_slight_bend_has_two_ends() {
-    let file = export(&piping(&[MAIN, ([2000, 0, 0], [3000, 0, -10], 50)]), Format::Pcf, None);
+    let file = export(&piping(&[MAIN, ([2000, 0, 0], [3000, 0, -60], 50)]), Format::Pcf, None);
     let bend = &records(&file).into_iter().find(|it| it.0 == "BEND").unwrap().1;
-    assert_eq!(bend[..2], ["END-POINT 1999.62 0 0 50 BW", "END-POINT 2000.38 0 -0.004 50 BW"]);
+    assert_eq!(bend[..2], ["END-POINT 1997.722 0 0 50 BW", "END-POINT 2002.274 0 -0.136 50 BW"]);
 }
 
 #[test]
@@ -170,4 +170,22 @@ fn each_spool_has_a_sheet_and_a_pipe_that_cannot_be_cut_is_named() {
         let exported = loft_exchange::export(&layout, format, None, std::io::sink()).unwrap();
         assert_eq!(exported.shortfall, Some(Shortfall::Uncut(2, "P4".into())));
     }
+}
+
+#[test]
+fn the_spools_of_a_line_go_by_its_tag_and_keep_their_names() {
+    let names = |layout: &Layout| {
+        Vec::from_iter(spools(layout).iter().map(|it| it.split(' ').next().unwrap().to_owned()))
+    };
+    let mut old = skid();
+    set(&mut old, json!({"P1.tag": "50-BA-101", "P2.label": "50-BA-101", "P4.label": "to the deck"}));
+    // A later release must give the same codes.
+    assert_eq!(
+        names(&old),
+        ["50-BA-101/GNTRJQ", "50-BA-101/GQABDB", "50-BA-101/VHQ68S", "50-BA-101/AQMMVM", "P4/1"]
+    );
+    let mut new = old.clone();
+    set(&mut new, json!({"P1.field_welds": 600}));
+    assert_eq!(remade(&old, &new).len(), 2);
+    assert!(names(&old).iter().all(|it| names(&new).contains(it)));
 }

@@ -16,6 +16,8 @@ use crate::{Plant, ProblemKind};
 const NEAR: i64 = 2 * ROUNDING + 1;
 /// An angle that is this near to none, or to that of an elbow or a tee, is that. Two legs that fall by 1 in 40 are within it.
 const SLACK: i64 = DEGREE / 20;
+/// A turn of up to this much is taken in a welded joint, and needs no bend.
+const SLIGHTEST: i64 = 3 * DEGREE;
 /// No bend turns further.
 const SHARPEST: i64 = 179 * DEGREE;
 /// It stops looking for further pipes at a joint that has so many.
@@ -167,8 +169,13 @@ impl<'a> Cutter<'a, '_> {
             }));
         }
         let (row, owner) = self.largest(along, &pipes)?;
+        let mut skew = 0;
         let (form, length) = match legs[..] {
-            [one, other] if one.turns_by(other, 0) => {
+            [one, other]
+                if let angle = one.way.turn_into(other.way).angle()
+                    && angle <= SLIGHTEST =>
+            {
+                skew = if angle > SLACK { angle } else { 0 };
                 match pipes.iter().filter_map(|&pipe| plant.bore(pipe)).find(|&bore| bore < row.bore) {
                     Some(to_bore) => (Form::Reducer { to_bore }, self.size(row, Size::Reducer)?),
                     None => (Form::Weld, self.size(row, Size::Gap)?),
@@ -213,7 +220,7 @@ impl<'a> Cutter<'a, '_> {
         let centre = ends.filter(|&end| apart(end, at) <= NEAR).min().unwrap_or(at);
         let side = if form == Form::Weld { Side::Seam } else { Side::Welded };
         let mut block = Block::of(
-            Item::Derived(Derived { form, row, owner, centre, is_field: false }),
+            Item::Derived(Derived { form, row, owner, centre, skew, is_field: false }),
             along,
             span,
             side,

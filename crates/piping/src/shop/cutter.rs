@@ -192,7 +192,7 @@ impl<'a> Cutter<'a, '_> {
     /// Something that this pipe alone has.
     fn own(&self, form: Form, row: Row<'a>, span: [i64; 2]) -> Item<'a> {
         let centre = self.run.at(span[0].midpoint(span[1]));
-        Item::Derived(Derived { form, row, owner: self.pipe, centre, is_field: false })
+        Item::Derived(Derived { form, row, owner: self.pipe, centre, skew: 0, is_field: false })
     }
 
     fn weld(&self, span: [i64; 2]) -> Stretch<'a> {

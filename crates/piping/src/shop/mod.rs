@@ -77,6 +77,8 @@ pub struct Derived<'a> {
     pub owner: u32,
     /// Its middle, or where its legs meet. Each pipe that shares it has the same.
     pub centre: Spot,
+    /// How far the run turns at a weld or a reducer, if it does.
+    pub skew: i64,
     /// Whether it is a weld that the pipe says is to be made on board.
     pub is_field: bool,
 }

@@ -6,7 +6,7 @@ use loft_layout::{Reading, ShapeView, format_mm, name_key};
 use crate::joints::Part;
 use crate::nearby::Nearby;
 use crate::spec::{Row, spec_of};
-use crate::{HEIGHTS, Plant, Problem, ProblemKind};
+use crate::{HEIGHTS, Plant, Problem, ProblemKind, ShapePiping};
 
 impl<'a> Plant<'a> {
     pub(crate) fn find_shop_problems(self, index: &dyn Nearby, slot: u32, found: &mut Vec<Problem>) {
@@ -58,7 +58,7 @@ impl<'a> Plant<'a> {
         Some(self.between(ProblemKind::System, &shapes, self.spot(part), message))
     }
 
-    /// Something that decides how a frozen pipe is cut, and that no freeze holds.
+    /// Something that decides how a frozen pipe is cut, and that no freeze holds or that is newer than its own.
     fn thawed_input(self, pipe: ShapeView, inputs: &[u32]) -> Option<Problem> {
         let freeze = pipe.freeze()?;
         let is_used = |reading| match reading {
@@ -67,22 +67,31 @@ impl<'a> Plant<'a> {
         };
         let last =
             self.layout.freezes().filter(|it| it.was_made_of(pipe.id())).map(|it| it.id().time()).max();
-        let is_later = |reading| self.layout.reads_since_us(reading) > last.or(Some(freeze.id().time()));
+        let since_us = last.unwrap_or(freeze.id().time());
+        let is_later = |reading| self.layout.reads_since_us(reading) > Some(since_us);
         let input = inputs.iter().filter_map(|&it| self.layout.shape_at(it)).find(|it| !it.is_frozen());
+        // A pipe that is welded straight on takes half a gap from it, and equipment does not.
+        let is_newcomer = |host: &ShapeView| {
+            let mut ties = pipe.constraints().filter(|it| it.shapes().any(|it| it.slot() == host.slot()));
+            host.freeze().is_none_or(|it| it.id() != freeze.id()) && ties.all(|it| it.id().time() > since_us)
+        };
+        let newcomer = spec_of(pipe).and_then(|_| pipe.ends().flat_map(|it| it.hosts()).find(is_newcomer));
         let cause = match (Reading::ALL.into_iter().find(|&it| is_used(it) && is_later(it)), input) {
             (Some(reading), _) => format!("{} have been turned on since", reading.as_str()),
-            (None, input) => {
-                let row = Row::of(input?)
+            (None, Some(input)) => {
+                let row = Row::of(input)
                     .map(|it| format!("the row of “{}” for bore {}", it.spec, format_mm(it.bore)));
-                format!("is cut by {}, which is not frozen", row.unwrap_or(input?.name().into()))
+                format!("is cut by {}, which is not frozen", row.unwrap_or(input.name().into()))
             }
+            (None, None) => format!("has been joined to {} since", newcomer?.name()),
         };
         let message = format!(
             "{} is in {}, and {cause}: check its cuts, and freeze it again",
             pipe.name(),
             freeze.sign()
         );
-        let others = Vec::from_iter(input.filter(|&it| Row::of(it).is_none()).map(|it| it.slot()));
+        let others =
+            Vec::from_iter(input.or(newcomer).filter(|&it| Row::of(it).is_none()).map(|it| it.slot()));
         self.fault(ProblemKind::Recut, pipe.slot(), &others, message).map(|it| *it)
     }
 }

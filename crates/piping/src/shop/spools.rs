@@ -10,6 +10,7 @@ use super::works::{Component, Weld, Works};
 use super::{Form, Item};
 use crate::space::{Spot, apart, handedness};
 use crate::spec::{Code, Size};
+use crate::tags::stated_tag;
 use crate::{ROUNDING, ShapePiping};
 
 /// How far a point of a spool may be from where it was, once that has been moved and turned.
@@ -17,12 +18,19 @@ const SLACK: i64 = 5 * ROUNDING;
 
 /// Components that the shop welds together.
 pub struct Spool {
-    /// Its oldest pipe's id, and what its first piece of that comes after.
+    /// Its oldest pipe's id and what its first piece of that comes after, or if that has a line, the line and a code for those.
     pub name: String,
     /// Their places, in order.
     pub components: Vec<usize>,
     /// Along its centre lines, between their corners.
     pub length: i64,
+}
+
+/// Six characters that stand for a text in every release. None is easily read as another.
+fn code_of(text: &str) -> String {
+    const DIGITS: &[u8; 32] = b"0123456789ABCDEFGHJKMNPQRSTVWXYZ";
+    let hash = blake3::hash(text.as_bytes());
+    hash.as_bytes()[..6].iter().map(|&it| char::from(DIGITS[usize::from(it) % DIGITS.len()])).collect()
 }
 
 impl<'a> Component<'a> {
@@ -134,7 +142,10 @@ impl<'a> Works<'a> {
             let components = spool.components.iter().map(|&at| &self.components[at]);
             let first =
                 components.min_by_key(|it| !matches!(it.item, Item::Piece)).expect("it has a component");
-            spool.name = format!("{}/{}", first.pipe.name(), first.mark);
+            let by_ids = format!("{}/{}", first.pipe.name(), first.mark);
+            spool.name = stated_tag(first.pipe)
+                .map(|line| format!("{line:.80}/{}", code_of(&by_ids)))
+                .unwrap_or(by_ids);
         }
     }
 

@@ -53,6 +53,8 @@ pub struct Weld<'a> {
     pub row: Row<'a>,
     /// The components that it joins, each with its port. There is one if the other's pipe cannot be cut.
     pub sides: Vec<(usize, usize)>,
+    /// How far the run turns at it, in thousandths of a degree.
+    pub skew: i64,
     /// Whether it is made on board, and so is between spools.
     pub is_field: bool,
 }
@@ -173,8 +175,8 @@ impl<'a> Works<'a> {
                 _ => format!("0.{at}"),
             };
             let place = *self.places.entry(key).or_insert_with(|| match item {
-                Item::Derived(Derived { form: Form::Weld, row, .. }) => {
-                    self.welds.push(Weld { row, sides: Vec::new(), is_field: false });
+                Item::Derived(Derived { form: Form::Weld, row, skew, .. }) => {
+                    self.welds.push(Weld { row, sides: Vec::new(), skew, is_field: false });
                     self.welds.len() - 1
                 }
                 item => {

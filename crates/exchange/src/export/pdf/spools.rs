@@ -35,6 +35,11 @@ fn called(shape: ShapeView) -> String {
     shape.tag().map(String::from).or_else(label).unwrap_or_else(|| shape.kind().into())
 }
 
+/// What is added to a weld or a reducer at which the run turns slightly.
+fn turning(skew: i64) -> String {
+    if skew == 0 { String::new() } else { format!(", turns {}°", format_mm(skew)) }
+}
+
 fn letter(number: usize) -> String {
     let rest = (number / 26).checked_sub(1).map(letter).unwrap_or_default();
     format!("{rest}{}", char::from(b'A' + (number % 26) as u8))
@@ -74,6 +79,7 @@ fn tables(making: &Making, spool: &Spool, picture: &Isometric) -> [Table; 4] {
     let row = |(number, it): (usize, &Component)| {
         let what = match (&it.item, it.shape().and_then(ShapePiping::tag)) {
             (Item::Piece, _) => format_mm(it.length),
+            (Item::Derived(own), _) => making.title_of(it) + &turning(own.skew),
             (_, Some(tag)) => format!("{} {tag}", it.kind()),
             _ => making.title_of(it),
         };
@@ -97,7 +103,12 @@ fn tables(making: &Making, spool: &Spool, picture: &Isometric) -> [Table; 4] {
         };
         let sides = Vec::from_iter(sides.map(|it| (it + 1).to_string())).join(" – ");
         let place = if weld.is_field { "field" } else { "shop" };
-        vec![format!("W{number}"), format!("{place}, {sides}"), format_mm(weld.row.bore), gap]
+        vec![
+            format!("W{number}"),
+            format!("{place}, {sides}{}", turning(weld.skew)),
+            format_mm(weld.row.bore),
+            gap,
+        ]
     };
     let end = |(number, (at, port)): (usize, (usize, usize))| {
         let component = &works.components[at];

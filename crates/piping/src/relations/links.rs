@@ -14,8 +14,10 @@ const SEAT: &str = "sits_at";
 type Weights = (Vec<(usize, Fraction)>, Fraction);
 
 /// A reader of a solved layout.
-pub(crate) struct Links<'a> {
+pub struct Links<'a> {
+    /// What it reads.
     pub layout: &'a Layout,
+    /// Which way its constraints compute.
     pub flow: Flow<'a>,
     weights: FxHashMap<RelationId, Option<Weights>>,
 }
@@ -29,7 +31,7 @@ fn partner(layout: &Layout, con: Con, attr: Attr) -> Option<Attr> {
 
 /// An attribute's **body**: itself, and all that it decides alone and that decide it in turn. The nearest come first, each with
 /// the constraint by which it is reached.
-pub(crate) fn body_of(layout: &Layout, start: Attr) -> impl Iterator<Item = (Attr, Option<Con>)> {
+pub fn body_of(layout: &Layout, start: Attr) -> impl Iterator<Item = (Attr, Option<Con>)> {
     let mut queue = std::collections::VecDeque::from([(start, None)]);
     std::iter::from_fn(move || {
         let (attr, via) = queue.pop_front()?;
@@ -40,7 +42,7 @@ pub(crate) fn body_of(layout: &Layout, start: Attr) -> impl Iterator<Item = (Att
 }
 
 /// Which way a position is measured. Anything else is its own kind.
-pub(super) fn kind_of(layout: &Layout, attr: Attr) -> &str {
+pub fn kind_of(layout: &Layout, attr: Attr) -> &str {
     match layout.raw().place(attr).1.name() {
         position @ ("x1" | "x2" | "y1" | "y2" | "z1" | "z2") => &position[..1],
         other => other,
@@ -48,6 +50,7 @@ pub(super) fn kind_of(layout: &Layout, attr: Attr) -> &str {
 }
 
 impl<'a> Links<'a> {
+    /// One that has read nothing yet.
     pub fn new(layout: &'a Layout) -> Self {
         Self { layout, flow: layout.raw().solver().flow(), weights: FxHashMap::default() }
     }

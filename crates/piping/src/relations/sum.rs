@@ -5,11 +5,14 @@ use loft_solver::{Attr, Fraction};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-pub(super) const ZERO: Fraction = Fraction::whole(0);
-pub(super) const ONE: Fraction = Fraction::whole(1);
+/// 0.
+pub const ZERO: Fraction = Fraction::whole(0);
+/// 1.
+pub const ONE: Fraction = Fraction::whole(1);
 
 /// `Σ weight × attribute + constant`, which a constraint keeps within `slack` of 0. Those two are in millimetres.
-pub(crate) struct Link {
+#[expect(missing_docs, reason = "each is its name")]
+pub struct Link {
     pub terms: SmallVec<[(Attr, Fraction); 4]>,
     pub constant: Fraction,
     pub slack: Fraction,
@@ -23,6 +26,7 @@ impl Link {
         Some(Self { terms: terms.into_iter().map(term).collect::<Option<_>>()?, constant, slack: ZERO })
     }
 
+    /// That of an attribute, if it has it.
     pub fn weight(&self, attr: Attr) -> Option<Fraction> {
         self.terms.iter().find(|it| it.0 == attr).map(|it| it.1)
     }
@@ -72,7 +76,7 @@ impl Link {
 }
 
 /// Something times a positive weight.
-pub(super) fn weighted(weight: Fraction, what: &str) -> String {
+pub fn weighted(weight: Fraction, what: &str) -> String {
     match weight.lowest_terms() {
         (1, 1) => what.into(),
         (1, over) => format!("{what} / {over}"),
@@ -82,20 +86,22 @@ pub(super) fn weighted(weight: Fraction, what: &str) -> String {
 }
 
 /// A length in whole micrometres, rounded up.
-pub(super) fn ceiling(length: Fraction) -> Option<i64> {
+pub fn ceiling(length: Fraction) -> Option<i64> {
     let (micrometres, over) = length.times(Fraction::whole(1000))?.lowest_terms();
     (-(-micrometres).div_euclid(over)).try_into().ok()
 }
 
 /// A [`Link`] that others are being substituted into. Its slack adds up theirs.
 #[derive(Clone)]
-pub(crate) struct Sum {
+#[expect(missing_docs, reason = "each is its name")]
+pub struct Sum {
     pub terms: FxHashMap<Attr, Fraction>,
     pub constant: Fraction,
     pub slack: Fraction,
 }
 
 impl Sum {
+    /// One that says what a link does.
     pub fn of(link: &Link) -> Self {
         Self { terms: link.terms.iter().copied().collect(), constant: link.constant, slack: link.slack }
     }
