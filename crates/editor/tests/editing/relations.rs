@@ -246,3 +246,21 @@ fn a_bound_does_not_push_through_a_tie_that_was_removed_meanwhile() {
     yard.at(0).edit(json!({"op": "set", "values": {"B.x": 900}}));
     assert_eq!(yard.settled(["B.x", "C.x"]), [900.0, 600.0]);
 }
+
+#[test]
+#[should_panic(expected = "the bound's check has stayed")]
+fn such_a_bound_is_removed_by_its_id() {
+    let mut yard = crate::yard::Yard::new(&[]);
+    for (id, eq) in
+        [("low", "A.x >= -500"), ("tie", "B.x = A.right + 200"), ("apart", "B.x >= A.right + 200")]
+    {
+        yard.at(0).edit(json!({"op": "define", "constraint": id, "eq": eq}));
+    }
+    yard.settled([]);
+    yard.at(0).edit(json!({"op": "remove", "constraint": "tie"}));
+    yard.at(1).edit(json!({"op": "define", "constraint": "high", "eq": "B.right <= C.x - 50"}));
+    yard.settled([]);
+    yard.at(0).edit(json!({"op": "remove", "constraint": "high"}));
+    yard.settled([]);
+    assert!(yard.live.check("high").is_none(), "the bound's check has stayed");
+}
