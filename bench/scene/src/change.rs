@@ -68,6 +68,10 @@ pub fn changes(request: &Request, layout: &Layout) -> Vec<Change> {
         | Request::Shift
         | Request::Loosen
         | Request::Verbatim
+        | Request::RecordOrder { .. }
+        | Request::Rank { .. }
+        | Request::TurnOn(_)
+        | Request::LeaveOff(_)
         | Request::TakeBack { .. }
         | Request::Freeze { .. }
         | Request::Thaw { .. }

@@ -35,6 +35,10 @@ const WORDS: &[&str] = &[
     "min(",
     "max(",
     "abs(",
+    "sqrt(",
+    "round(",
+    "if(",
+    "P.length",
     ",",
     ".",
     "'",
@@ -85,7 +89,11 @@ fn equations() {
         theirs.solve();
         assert!(theirs.digest() == mine.digest(), "another copy must agree");
         let shown = mine.constraint("c").unwrap();
-        let again = base.clone().author(writer, 2, &define(shown.eq(), shown.adjust()));
+        // A bound adds the attribute that it reads, which an export has on its shape.
+        let added = shown.terms().skip(1).filter(|it| base.get(&it.name()).is_none() && it.is_source());
+        let writes = added.map(|it| Request::Set { values: vec![(it.name(), it.value())] });
+        let export = Request::Batch(writes.chain([define(shown.eq(), shown.adjust())]).collect());
+        let again = base.clone().author(writer, 2, &export);
         again.expect("an exported equation must import");
         true
     };
@@ -98,6 +106,7 @@ fn equations() {
         &["C.x := max(A.right, min(B.right, P.x2)) + 2e1"],
         &["C.label := \"PN \\\"\" & A.part & A.w"],
         &["D.x := 12000"],
+        &["D.x := if(P.length < A.w, round(B.x, 600), sqrt(A.gap))"],
     ];
     let examples = examples.map(pieces).into();
     Target {

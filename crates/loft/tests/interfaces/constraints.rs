@@ -205,7 +205,7 @@ fn an_equation_outside_the_grammar_is_refused() {
         "A.x = 1 / B.x",
         "A.x = B.x / 0",
         "A.x = max(B.x, 1)",
-        "A.x := sqrt(B.x)",
+        "A.x := cbrt(B.x)",
         "A.x := max()",
         "A.x = B.label",
         "A.x := \"wide\"",

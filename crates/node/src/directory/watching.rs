@@ -110,6 +110,9 @@ pub(super) async fn metrics(State(node): State<Arc<Node>>, user: User) -> Result
         "The racks whose death would stop its sync, if any.",
     );
     for layout in directory.layouts.values() {
+        for site in layout.placement().iter().flat_map(|it| &it.roster.sites) {
+            crowded.with_label_values(&[layout.name(), site]).set(0.0);
+        }
         for rack in directory.crowded_racks(layout) {
             crowded.with_label_values(&[layout.name(), &rack.site]).inc();
         }
