@@ -32,7 +32,7 @@ Holding a returning copy at the server was the first plan. It would have missed 
 
 ## Figures
 
-Three sites of three, 80 ms apart, as debug builds on 32 cores that others kept overloaded. A site is cut off and killed, 20 of its people drag at random for 100,000 edits at 1,000 a second, and it returns
+Three sites of three, 80 ms apart, as debug builds on 32 overloaded cores. A site is cut off and killed, 20 of its people drag at random for 100,000 edits at 1,000 a second, and it returns
 while they go on. The waits are the longest of two people at the other sites. Each row is one run, so trust only the large ratios. The rules were not measured apart.
 
 | | load average | a server before the return | at most | saved | seen | `sync` |

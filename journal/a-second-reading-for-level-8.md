@@ -48,3 +48,28 @@ It was silent in four ways. In the first two, a tie is made again on a pipe that
 One rule would end the first two: a rank travels with whatever makes a tie again, be it a deleted shape's pieces or a branch's step. That needs a spelling for it in requests. All four have [since been closed](recording-the-order.md#ties-that-are-made-again-or-not-at-all).
 
 No wrong cut was seen. Functions, repeats with their tags, and the restore of a lost emptying through the client, the command, the API and the browser did as the manual says.
+
+## The later changes
+
+Another model that wrote none of them read those from `81a2b130` to `da877997`, and `f25c5d47` and `e393274b`. It ran nothing.
+
+| change | verdict |
+|---|---|
+| `bounded.rs` limits the index by the log as written | The old one was wrong for a packed log. The new figure is the server's word, but is held to the log's old limit, and the files still are too |
+| `model::observe` has hidden checks | Right, and as for hidden shapes and constraints. The replay no longer notices a check that stays hidden after its import |
+| `held_by_most` passes over named sites | Only for a release that names them |
+| `stage.rs` takes exit 3 from a file that cannot say what it is without | Needed, and the file is still judged. Wider than needed: it holds for any command, hides a second cause of that status, and nothing there requires the 3 |
+| Lasting faults | As strict. One that cannot happen is passed over, and `assert_holds` then fails. An answer without a site owes only edits that their own site alone had saved, and those before them |
+| The directory's world lets a live machine be left if it shares a rack | The same with no racks. With them, the storm must end with one server in a rack |
+| `no_ship_has_a_problem` | Looser only below the usual number of constraints, where an untied fitting is rightly listed. The excuse is checked against the file |
+| `stored_plant.rs` strips `allowances` | As strict: only the live lists, and only that exact text. Releases keep their bytes |
+| The stored sister | **Weaker than the bug.** It was expected to fail on a restore. It now asserts that the value is still there, and runs a command. The restore is a known issue again |
+| `>=` pushes; `sqrt` is a function | Each test moved to a check, a `:=` or a form that is still refused, with the same assertions |
+| `fuzz/equations.rs` first writes what an equation added | Needed for `wanted_x`. It does so for any new attribute of any equation, and should keep to those of bounds. A bound's check is not imported again |
+| The ruler in `making.rs` takes 3° as in line | It follows a new rule, and is as exact about that. It also checks spools now |
+| Five tests of the order that were expected to fail | They pass, and the branch's names its problem |
+| The branches' first random test has no relations | It fails with them, at seed 132. That needs a test which is expected to fail |
+| The promises | Stronger, and a cluster that is created twice became a known issue. "Nothing waits" left out a copy that saves `unseen` |
+
+Four silent differences were only in manual pages, and are now known issues with no test: a flange that a stretch takes from its valve, pipes that are restored under newer rows, a branch's choice of source, and a `move` after a `sync` without a site.
+`an-old-fitting-is-restored-at-the-other-end.py` is still among the open scripts, though its known issue has gone. It reverses the pipe by a `set`, which is no mirror and toggles no `turned_round`.

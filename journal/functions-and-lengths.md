@@ -1,6 +1,6 @@
 # Functions, and a pipe's length
 
-A piping lead could not say "on the nearest frame", "a longer hanger above DN100" or "as wide as that pipe is long".
+A formula could not say "on the nearest frame", "a longer hanger above DN100" or "as wide as that pipe is long".
 
 ## `if` skips, and does not select
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Six of the first seven relations that a piping lead wanted were refused as cycles, though only equations that must be solved at once are real ones. The `cycle` rule is what makes the plan a function of priorities, so it stays.
+Six of the first seven relations that we tried on piping were refused as cycles, though only equations that must be solved at once are real ones. The `cycle` rule is what makes the plan a function of priorities, so it stays.
 The author restates the equation instead, and sends ordinary definitions, checks and writes. No op, ruling or stored form is new, so all but `P.length` works at level 7.
 
 ## What keeps the typed form with its constraint

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A piping lead's verdict on 0.5.0 was "not for fabrication". Ten corners billed no elbow, each cut ran to the corner (76 mm too long at DN50), a 3 m riser was not in the cut list, and the full ship had 901 pieces over 6 m and no problem.
+0.5.0 was not fit for fabrication. Ten corners billed no elbow, each cut ran to the corner (76 mm too long at DN50), a 3 m riser was not in the cut list, and the full ship had 901 pieces over 6 m and no problem.
 
 ## One local function
 
@@ -78,7 +78,7 @@ A weld usually has two points that coincide, which leaves the gap in the pipe's 
 
 ## The seeded test
 
-`making.rs` draws, lifts, drags, turns and pastes, and then adds up the centre line in floats from places alone. Its first failure, at seed 65, was its own: on a pipe at 55°, a valve's symbol reaches a corner that the valve is 100 mm clear of. Such states, and fittings that are drawn against each other, are left to the tests by hand, and the test fails if they are more than a tenth.
+`making.rs` draws, lifts, drags, turns and pastes, and then adds up the centre line in floats from places alone. Its first failure, at seed 65, was its own: on a pipe at 55°, a valve's symbol reaches a corner that the valve is 100 mm clear of. Such states, and fittings that are drawn against each other, are left to the tests with fixed cases, and the test fails if they are more than a tenth.
 
 Extended to spools, it found a fault at seed 32: the two ends of a bend of 0.6° are 1 mm apart, and were taken for one port, so a weld's gap was 1 mm out on the sheet and in the PCF. Such a bend, where a level pipe starts to fall, is right by the rule and odd in a shop, which would mitre one weld. A specification has no column that could allow that yet.
 

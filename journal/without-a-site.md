@@ -43,7 +43,7 @@ That missed a shape which the returning site had moved by a tie that was removed
 
 ## Figures
 
-The development build on 32 cores that others kept at a load of 140 to 320, so these say only that the time does not grow with the cut. They are single runs, on the full ship, with three sites of one server at 3,000 edits a second.
+The development build on 32 cores at a load of 140 to 320, so these say only that the time does not grow with the cut. They are single runs, on the full ship, with three sites of one server at 3,000 edits a second.
 
 | seconds | no cut, no edits | 1 to 3 minutes into a cut | 8 to 10 minutes in |
 |---|--:|--:|--:|

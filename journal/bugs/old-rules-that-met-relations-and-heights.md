@@ -1,6 +1,6 @@
 # Old rules that met relations, rows and heights
 
-A walk through [relations](../../docs/relations.md) and [fabrication](../../docs/fabrication.md), from the manual alone, found every length of two skids right by hand. What was wrong was where an older rule met a new thing.
+A walk through [relations](../../docs/relations.md) and [fabrication](../../docs/fabrication.md), from the manual alone, found every length of two skids as it had worked them out itself. What was wrong was where an older rule met a new thing.
 
 | seen | the older rule | now |
 |---|---|---|
