@@ -8,8 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use fixedbitset::{Block, FixedBitSet};
-use hashbrown::HashTable;
-use loft_solver::{Tuning, neighbourly_hash};
+use loft_solver::{Index, Tuning, neighbourly_hash};
 use smallvec::SmallVec;
 
 use crate::Id;
@@ -34,7 +33,7 @@ fn hash_of(id: Id) -> u64 {
 #[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Identities<const HASH_ALL: bool> {
     #[serde(skip)]
-    table: HashTable<u32>,
+    index: Index,
     #[serde(with = "loft_solver::image::bits")]
     in_place: FixedBitSet,
     /// The strays from each identity up to the next, in no order. No shelf is empty.
@@ -50,9 +49,9 @@ pub(crate) struct Identities<const HASH_ALL: bool> {
 
 impl<const HASH_ALL: bool> Default for Identities<HASH_ALL> {
     fn default() -> Self {
-        let (table, in_place, shelves, blocks, placed, last, len) = Default::default();
+        let (index, in_place, shelves, blocks, placed, last, len) = Default::default();
         Self {
-            table,
+            index,
             in_place,
             shelves,
             blocks,
@@ -78,7 +77,7 @@ impl<const HASH_ALL: bool> Identities<HASH_ALL> {
     pub fn reserve(&mut self, more: usize, id_of: impl Fn(u32) -> Id) {
         self.in_place.grow(self.placed + more);
         if HASH_ALL {
-            self.table.reserve(more, |&slot| hash_of(id_of(slot)));
+            self.index.reserve(more, |&slot| hash_of(id_of(slot)));
         } else {
             self.blocks.reserve_exact(more.div_ceil(self.block_slots()));
         }
@@ -96,7 +95,7 @@ impl<const HASH_ALL: bool> Identities<HASH_ALL> {
             (self.placed, self.last) = (self.placed + 1, id);
         }
         if HASH_ALL || !is_in_place {
-            self.table.insert_unique(hash_of(id), slot, |&slot| hash_of(id_of(slot)));
+            self.index.insert(hash_of(id), slot, |&slot| hash_of(id_of(slot)));
         }
         if !is_in_place {
             self.shelve(slot, id, id_of);
@@ -126,9 +125,9 @@ impl<const HASH_ALL: bool> Identities<HASH_ALL> {
     pub fn reindex(&mut self, slots: impl Iterator<Item = u32>, id_of: impl Fn(u32) -> Id) {
         let hash = |&slot: &u32| hash_of(id_of(slot));
         let count = if HASH_ALL { self.len } else { self.len - self.in_place.count_ones(..) };
-        self.table.reserve(count, hash);
+        self.index.reserve(count, hash);
         let hashed = slots.filter(|&slot| HASH_ALL || !self.in_place.contains(slot as usize));
-        hashed.take(count).for_each(|slot| _ = self.table.insert_unique(hash(&slot), slot, hash));
+        hashed.take(count).for_each(|slot| self.index.insert(hash(&slot), slot, hash));
     }
 
     pub fn remove(&mut self, slot: u32, id: Id) {
@@ -143,14 +142,15 @@ impl<const HASH_ALL: bool> Identities<HASH_ALL> {
             }
         }
         if HASH_ALL || !is_in_place {
-            self.table.find_entry(hash_of(id), |&other| other == slot).expect("a live slot").remove();
+            assert!(self.index.remove(hash_of(id), slot), "a live slot");
         }
         self.len -= 1;
     }
 
     #[inline]
     pub fn find(&self, id: Id, id_of: impl Fn(u32) -> Id) -> Option<u32> {
-        let hashed = self.table.find(hash_of(id), |&slot| id_of(slot) == id).copied();
+        let hash = hash_of(id);
+        let hashed = self.index.table(hash).find(hash, |&slot| id_of(slot) == id).copied();
         if HASH_ALL || hashed.is_some() || id > self.last {
             return hashed;
         }
@@ -169,11 +169,11 @@ impl<const HASH_ALL: bool> Identities<HASH_ALL> {
     #[inline]
     pub fn guess(&self, ids: impl Iterator<Item = Id>) -> Guesses {
         let hashes = SmallVec::<[u64; FETCHED_OPS]>::from_iter(ids.map(hash_of));
-        hashes.iter().filter_map(|&hash| self.table.iter_hash(hash).next().copied()).collect()
+        hashes.iter().filter_map(|&hash| self.index.table(hash).iter_hash(hash).next().copied()).collect()
     }
 
     fn strays(&self) -> impl Iterator<Item = u32> {
-        self.table.iter().copied().filter(|&slot| !self.in_place.contains(slot as usize))
+        self.index.slots().filter(|&slot| !self.in_place.contains(slot as usize))
     }
 
     /// Every live slot, in no set order.

@@ -7,12 +7,12 @@ use std::collections::BTreeSet;
 use std::hash::{BuildHasher, Hash};
 use std::ops::Range;
 
-use hashbrown::hash_table::{Entry, HashTable};
+use hashbrown::hash_table::Entry;
 use rustc_hash::FxBuildHasher;
 
-use crate::Slab;
 use crate::captions::Captions;
 use crate::pile::Pile;
+use crate::{Index, Slab};
 
 /// An emptied page takes room for strings as long as its first, up to this.
 const MOST_GUESSED_BYTES: usize = 2 << 10;
@@ -91,7 +91,7 @@ impl<E: End, const SLOTS: usize> Page<E, SLOTS> {
 pub struct Arena<E, const SLOTS: usize> {
     pages: Pile<Page<E, SLOTS>>,
     #[serde(skip)]
-    index: HashTable<u32>,
+    index: Index,
     /// By hash, the slots whose strings were in the index already. There each would have to pass all the others.
     repeats: BTreeSet<(u64, u32)>,
     size_bytes: usize,
@@ -143,14 +143,14 @@ impl<E: End, const SLOTS: usize> Arena<E, SLOTS> {
     }
 
     fn reindex(&mut self) {
-        let (mut index, hash) =
-            (HashTable::with_capacity(self.slots().count()), |&slot: &u32| hash_of(self.get(slot)));
+        let (mut index, hash) = (Index::default(), |&slot: &u32| hash_of(self.get(slot)));
+        index.reserve(self.slots().count(), hash);
         let mut firsts =
             self.slots().map(|slot| (hash(&slot), slot)).filter(|it| !self.repeats.contains(it)).peekable();
         while firsts.peek().is_some() {
             // With the hashes at hand, the waits for memory overlap.
             let some = Vec::from_iter(firsts.by_ref().take(1_024));
-            some.into_iter().for_each(|(own, slot)| _ = index.insert_unique(own, slot, hash));
+            some.into_iter().for_each(|(own, slot)| index.insert(own, slot, hash));
         }
         drop(firsts);
         self.index = index;
@@ -161,20 +161,20 @@ impl<E: End, const SLOTS: usize> Arena<E, SLOTS> {
         let hash = hash_of(text);
         let repeats = self.repeats.range((hash, 0)..=(hash, u32::MAX)).map(|&(_, slot)| slot);
         let holds = move |&slot: &u32| self.get(slot) == text;
-        self.index.find(hash, holds).copied().into_iter().chain(repeats.filter(holds))
+        self.index.table(hash).find(hash, holds).copied().into_iter().chain(repeats.filter(holds))
     }
 
     /// Brings into the cache what finding, adding or removing some strings reads.
     pub fn fetch<'a>(&self, texts: impl Iterator<Item = &'a str>) {
         let hashes = smallvec::SmallVec::<[u64; 64]>::from_iter(texts.map(hash_of));
-        let slots = hashes.iter().filter_map(|&hash| self.index.iter_hash(hash).next().copied());
+        let slots = hashes.iter().filter_map(|&hash| self.index.table(hash).iter_hash(hash).next().copied());
         let slots = smallvec::SmallVec::<[u32; 64]>::from_iter(slots);
         std::hint::black_box(slots.iter().fold(0, |sum, &slot| sum ^ self.get(slot).len()));
     }
 
     /// Every slot whose string another holds too, and perhaps some more. One may come twice.
     pub fn repeated(&self) -> impl Iterator<Item = u32> + '_ {
-        let indexed = |hash| self.index.iter_hash(hash).copied();
+        let indexed = |hash| self.index.table(hash).iter_hash(hash).copied();
         self.repeats.iter().flat_map(move |&(hash, slot)| indexed(hash).chain([slot]))
     }
 
@@ -213,9 +213,8 @@ impl<E: End, const SLOTS: usize> Arena<E, SLOTS> {
     /// Empties a slot.
     pub fn remove(&mut self, slot: u32) {
         let hash = hash_of(self.get(slot));
-        match self.index.find_entry(hash, |&other| other == slot) {
-            Ok(entry) => _ = entry.remove(),
-            Err(_) => _ = self.repeats.remove(&(hash, slot)),
+        if !self.index.remove(hash, slot) {
+            self.repeats.remove(&(hash, slot));
         }
         self.size_bytes -= self.get(slot).len();
         self.pages[slot / SLOTS as u32].replace(slot as usize % SLOTS, "");
@@ -285,7 +284,10 @@ impl Texts {
             // Each look in a large table is a wait for memory, and these overlap.
             let hashes = smallvec::SmallVec::<[u64; 64]>::from_iter(texts.iter().map(|text| hash_of(text)));
             std::hint::black_box(
-                hashes.iter().filter(|&&hash| self.arena.index.find(hash, |_| true).is_some()).count(),
+                hashes
+                    .iter()
+                    .filter(|&&hash| self.arena.index.table(hash).find(hash, |_| true).is_some())
+                    .count(),
             );
             values.extend(texts.iter().map(|text| self.intern(text)));
             self.unheld.truncate(added);
@@ -367,7 +369,7 @@ mod tests {
     fn equal_strings_do_not_queue_in_the_table() {
         let mut arena = Arena::<u16, 64>::default();
         (0..1_000).for_each(|slot| arena.insert(slot, "V1"));
-        assert_eq!((arena.index.len(), arena.find("V1").count()), (1, 1_000));
+        assert_eq!((arena.index.slots().count(), arena.find("V1").count()), (1, 1_000));
     }
 
     #[test]

@@ -2,10 +2,9 @@
 
 use std::hash::BuildHasher;
 
-use hashbrown::HashTable;
 use rustc_hash::FxBuildHasher;
 
-use crate::{Priority, Slab};
+use crate::{Index, Priority, Slab};
 
 /// Nearly every part is the first of its op. Turned by so many bits, those of neighbouring ops are close together.
 const TURN: u32 = Priority::PARTS_PER_OP.ilog2();
@@ -16,7 +15,7 @@ pub(super) struct Edits {
     /// Each with the number of its writes.
     slab: Slab<(Priority, u32)>,
     #[serde(skip)]
-    index: HashTable<u32>,
+    index: Index,
     /// The last one to be acquired, while that is in use.
     last: Option<u32>,
 }
@@ -37,7 +36,7 @@ impl Edits {
     fn reindex(&mut self) {
         let hash = |&slot: &u32| FxBuildHasher.hash_one(self.slab[slot].0);
         let held = (0..self.slab.slots()).filter(|&slot| self.slab[slot].1 > 0);
-        held.for_each(|slot| _ = self.index.insert_unique(hash(&slot), slot, hash));
+        held.for_each(|slot| self.index.insert(hash(&slot), slot, hash));
     }
 
     fn slot_of(&mut self, edit: Priority) -> u32 {
@@ -52,7 +51,7 @@ impl Edits {
         for (slot, &entry) in (first..).zip(other.slab.iter()) {
             assert_eq!(self.slab.insert(entry), slot, "none of its own has been released");
             let hash = |&slot: &u32| FxBuildHasher.hash_one(self.slab[slot].0);
-            self.index.insert_unique(hash(&slot), slot, hash);
+            self.index.insert(hash(&slot), slot, hash);
         }
         first.into()
     }
@@ -61,8 +60,7 @@ impl Edits {
         let slot = edit as u32;
         self.slab[slot].1 -= 1;
         if self.slab[slot].1 == 0 {
-            let entry = self.index.find_entry(FxBuildHasher.hash_one(self.slab[slot].0), |&it| it == slot);
-            entry.expect("it is held").remove();
+            assert!(self.index.remove(FxBuildHasher.hash_one(self.slab[slot].0), slot), "it is held");
             self.slab.remove(slot);
             self.last.take_if(|last| *last == slot);
         }
