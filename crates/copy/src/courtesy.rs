@@ -37,9 +37,10 @@ impl LocalCopy {
 
     /// How many more definitions it would take now.
     pub fn room_for_definitions(&self) -> usize {
-        let most =
-            if self.cut_off || !self.is_online() { self.config.max_pending_cut_off } else { usize::MAX };
-        most.saturating_sub(self.layout.unjudged_count())
+        match self.cut_off || !self.is_online() {
+            true => self.config.max_pending_cut_off.saturating_sub(self.layout.unjudged_count()),
+            false => usize::MAX,
+        }
     }
 
     /// Takes no digest before `until_us`. One of a large layout would hold up someone who is at work.

@@ -36,7 +36,8 @@ impl LocalCopy {
             );
             return refuse(Reason::Limit, message);
         }
-        if count_definitions(request) > self.room_for_definitions() {
+        let definitions = count_definitions(request);
+        if definitions > 0 && definitions > self.room_for_definitions() {
             let message = format!(
                 "at most {max_pending_cut_off} definitions can wait while the arbiter is out of reach"
             );
