@@ -15,10 +15,10 @@ use super::{Draft, Undo, check_name};
 const MOST_CHANGES_FOLLOWED: usize = 20_000_000;
 
 /// A definition as its author stated it.
-struct Source<'a> {
-    statement: &'a Statement<'a>,
-    adjust: Option<&'a [String]>,
-    computes: Option<&'a str>,
+pub(super) struct Source<'a> {
+    pub statement: &'a Statement<'a>,
+    pub adjust: Option<&'a [String]>,
+    pub computes: Option<&'a str>,
 }
 
 /// The shapes that an equation names, each once.
@@ -26,7 +26,7 @@ struct Source<'a> {
 pub(super) struct Named<'a> {
     ids: SmallVec<[&'a str; 4]>,
     /// `None` for one that is not here.
-    slots: SmallVec<[Option<u32>; 4]>,
+    pub slots: SmallVec<[Option<u32>; 4]>,
 }
 
 impl Named<'_> {
@@ -239,7 +239,7 @@ impl Draft<'_> {
     }
 
     /// Makes the template over these shapes, and adds it to the edit if it is not there yet.
-    fn template(&mut self, source: &Source, names: &Named) -> Result<(RelationId, i64), Refusal> {
+    pub(super) fn template(&mut self, source: &Source, names: &Named) -> Result<(RelationId, i64), Refusal> {
         let slotted = |attribute: &str| {
             let (shape, field) = split_attribute(attribute)?;
             let stray = || {

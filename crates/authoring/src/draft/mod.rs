@@ -18,6 +18,7 @@ mod rivals;
 mod steady;
 mod through;
 mod tidy;
+mod together;
 mod undo;
 mod writes;
 
@@ -27,8 +28,8 @@ use loft_layout::raw::{
 };
 use loft_layout::{
     Edit, FIRST_OP_TAKING_BACK, Intent, Layout, MAX_EDIT_BYTES, MAX_NAME_BYTES, MAX_NESTING, MAX_NEW_OPS,
-    MAX_OPS, Op, Outset, Priority, Reason, Ref, Refusal, Replacements, Request, Reserve, Sight, Size, Value,
-    Writer,
+    MAX_OPS, Op, Outset, Priority, Reason, Ref, Refusal, Replacements, Request, Reserve, Sight, Size, Tuning,
+    Value, Writer,
 };
 use loft_solver::RelationId;
 use rustc_hash::FxHashMap;
@@ -140,13 +141,16 @@ struct Draft<'a> {
     untidy: Untidy,
     /// If present, each request that it comes to is put here.
     spelled: Option<&'a mut Vec<Request>>,
+    /// If present, it may enforce definitions [`together`], and says here whether it has.
+    has_gathered: Option<&'a mut bool>,
 }
 
-/// What a rehearsal is to report. Each is described in [`Draft`].
+/// What a draft is to report. Each is described in [`Draft`].
 #[derive(Default)]
 struct Reports<'a> {
     passed_over: Option<&'a mut Vec<Refusal>>,
     spelled: Option<&'a mut Vec<Request>>,
+    has_gathered: Option<&'a mut bool>,
 }
 
 /// What a running copy makes its edits with. It keeps their identities clear of those of a [twin's](loft_layout::Trace).
@@ -194,7 +198,7 @@ impl Authoring for Layout {
     }
 
     fn rehearse(&mut self, writer: Writer, now_us: u64, request: &Request) -> Result<Authored, Refusal> {
-        draft(self, (writer, now_us, None), request, None, Some(&mut |_| {}), Reports::default())
+        gathering(|reports| draft(self, (writer, now_us, None), request, None, Some(&mut |_| {}), reports))
     }
 
     fn foresee(
@@ -203,7 +207,7 @@ impl Authoring for Layout {
         request: &Request,
         look: &mut dyn FnMut(&Layout),
     ) -> Result<(), Refusal> {
-        draft(self, (writer, 0, None), request, None, Some(look), Reports::default()).map(drop)
+        gathering(|reports| draft(self, (writer, 0, None), request, None, Some(look), reports)).map(drop)
     }
 
     fn spell_out(&mut self, writer: Writer, request: &Request) -> Result<Request, Refusal> {
@@ -221,8 +225,17 @@ fn commit(
     request: &Request,
     sight: Option<&Sight>,
 ) -> Result<Authored, Refusal> {
-    draft(layout, stamp, request, sight, None, Reports::default())
+    gathering(|reports| draft(layout, stamp, request, sight, None, reports))
         .inspect(|authored| layout.raw_mut().count_edit(&authored.edit))
+}
+
+/// Drafts with definitions enforced [`together`], and if that is refused, again without.
+fn gathering(mut draft: impl FnMut(Reports) -> Result<Authored, Refusal>) -> Result<Authored, Refusal> {
+    let mut has_gathered = false;
+    match draft(Reports { has_gathered: Some(&mut has_gathered), ..Reports::default() }) {
+        Err(_) if has_gathered => draft(Reports::default()),
+        outcome => outcome,
+    }
 }
 
 /// The refusals of a flat batch's definitions and checks, in order, up to any other part that is refused. It takes
@@ -240,7 +253,7 @@ fn draft(
     request: &Request,
     sight: Option<&Sight>,
     rehearsal: Option<&mut dyn FnMut(&Layout)>,
-    Reports { passed_over, spelled }: Reports,
+    Reports { passed_over, spelled, has_gathered }: Reports,
 ) -> Result<Authored, Refusal> {
     let keep = rehearsal.is_none();
     let (seq, time) = (layout.last_seq(writer) + 1, now_us.max(layout.latest_time() + 1));
@@ -266,6 +279,7 @@ fn draft(
         overflow,
         passed_over,
         spelled,
+        has_gathered,
         is_verbatim: false,
         untidy: Untidy::default(),
         new_output: None,
@@ -389,6 +403,7 @@ impl Draft<'_> {
 
     fn batch(&mut self, items: &[Request], depth: usize) -> Result<(), Refusal> {
         let (all, mut fetched, mut items) = (items, 0, items.iter().enumerate().peekable());
+        let mut singly_upto = 0;
         loop {
             if let Some(&(index, _)) = items.peek().filter(|it| it.0 >= fetched && all.len() > FETCHED_OPS) {
                 fetched = all.len().min(index + FETCHED_OPS);
@@ -397,6 +412,15 @@ impl Draft<'_> {
             let removals = std::iter::from_fn(|| items.next_if(|(_, item)| removals::only_removes(item)));
             self.remove_together(&removals.collect::<Vec<_>>())?;
             let Some((index, item)) = items.next() else { return Ok(()) };
+            let made = if index < singly_upto { 0 } else { self.define_together(&all[index..])? };
+            if made > 0 {
+                (1..made).for_each(|_| _ = items.next());
+                continue;
+            }
+            // A try that fails has read its definition for nothing.
+            if index >= singly_upto && matches!(item, Request::Define { .. }) {
+                singly_upto = index + Tuning::current().together_from_ops;
+            }
             self.item(index, item, depth)?;
         }
     }
