@@ -92,15 +92,24 @@ impl Layout {
 
     /// The keep that removing a constraint at `priority` must carry, if it is active. Solve first.
     pub(crate) fn keep_for(&mut self, con: Con, priority: Priority) -> Option<CarriedKeep> {
-        let (attr, taken_at) = self.solver.is_active(con).then(|| self.solver.taken_by(con))?;
+        let taken = self.solver.is_active(con).then(|| self.solver.taken_by(con))?;
+        Some(self.keep_on(taken, priority))
+    }
+
+    /// The same, given what the constraint has [taken](loft_solver::Solver::taken_by).
+    pub(crate) fn keep_on(
+        &self,
+        (attr, taken_at): (Attr, Option<Priority>),
+        priority: Priority,
+    ) -> CarriedKeep {
         let (shape, field) = self.place(attr);
         let edit = priority.with_part(0);
-        Some(CarriedKeep {
+        CarriedKeep {
             shape: Ref::new(self.shapes.id(shape), edit),
             field: field.clone(),
             value: self.typed(attr, self.solver.value(attr)),
             above: Ref::new(taken_at.unwrap_or(priority).max(FIRST_WRITTEN), edit),
-        })
+        }
     }
 
     /// The attribute that a carried keep is for, if it still exists.

@@ -487,17 +487,22 @@ impl Trailing {
             };
             (recorder.begin(layout, edit, timing, rejected), recorder)
         });
-        Stepper { layout, deferred, changes, rule, order: self.order }.apply(edit, |layout, id, op| {
-            let is_rejected = op.may_be_rejected() && rejected.remove(&id);
-            if let Some((reading, recorder)) = &mut watch {
-                recorder.before(layout, reading, (id, op), is_rejected);
-            }
-            match is_rejected {
-                true => draft.notes.rejected.push(id),
-                false => draft.notes.before(layout, edit.priority(), op),
-            }
-            !is_rejected
-        });
+        let is_repeat = draft.notes.is_repeat(edit);
+        Stepper { layout, deferred, changes, rule, order: self.order }.apply(
+            edit,
+            |layout, id, op, is_untied| {
+                let is_rejected = op.may_be_rejected() && rejected.remove(&id);
+                if let Some((reading, recorder)) = &mut watch {
+                    recorder.before(layout, reading, (id, op), is_rejected);
+                }
+                match is_rejected {
+                    true => draft.notes.rejected.push(id),
+                    false if is_repeat => {}
+                    false => draft.notes.before(layout, edit.priority(), op, is_untied),
+                }
+                !is_rejected
+            },
+        );
         if let Some((reading, recorder)) = watch {
             self.reopened.is_certain |= reading.needs_replay && self.reopened.from_us.is_some();
             recorder.end(layout, deferred, edit.priority(), reading, self.reopened.is_certain);

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use loft_layout::raw::{ConstraintRecord, ShapeRecord, UNWRITTEN};
-use loft_layout::{DecodeError, Field, Freeze, Id, Layout, Op, Priority, Value};
+use loft_layout::{DecodeError, Edit, Field, Freeze, Id, Layout, Op, Priority, Value, Writer};
 use loft_solver::{Attr, Con, Rank};
 use serde::{Deserialize, Serialize};
 
@@ -44,6 +44,9 @@ pub(crate) struct Notes {
     /// What its cut has reinstated. That comes after the freezes, if there is any.
     #[serde(skip)]
     pub reinstated: Vec<Reinstatement>,
+    /// What each writer's last frame in it wrote.
+    #[serde(skip)]
+    frames: BTreeMap<Writer, Vec<Place>>,
 }
 
 impl Notes {
@@ -63,8 +66,21 @@ impl Notes {
         Ok(Self { freezes, reinstated, ..notes })
     }
 
-    /// Notes what an op is about to displace.
-    pub fn before(&mut self, layout: &Layout, edit: Priority, op: &Op) {
+    /// Whether an edit is a frame that writes what its writer's last one did, so that nothing [`before`](Self::before) it is new.
+    pub fn is_repeat(&mut self, edit: &Edit) -> bool {
+        if !edit.is_frame() {
+            return false;
+        }
+        let places = Vec::from_iter(edit.ops.iter().filter_map(|op| match op {
+            Op::Write { shape, field, .. } => Some((shape.resolve(edit.priority()), field.clone())),
+            _ => None,
+        }));
+        let last = self.frames.entry(edit.writer).or_default();
+        std::mem::replace(last, places) == *last
+    }
+
+    /// Notes what an op is about to displace. A deletion `is_untied` if its constraints are noted already.
+    pub fn before(&mut self, layout: &Layout, edit: Priority, op: &Op, is_untied: bool) {
         match op {
             Op::Write { shape, field, .. } => self.write(layout, shape.resolve(edit), field),
             Op::Thaw(thaw) => {
@@ -91,7 +107,8 @@ impl Notes {
             }
             Op::Delete { shape } => {
                 if let Some(shape) = layout.raw().find_shape(shape.resolve(edit)) {
-                    layout.raw().constraints_on(shape).into_iter().for_each(|con| self.end(layout, con));
+                    let ties = if is_untied { Vec::new() } else { layout.raw().constraints_on(shape) };
+                    ties.into_iter().for_each(|con| self.end(layout, con));
                     self.shapes.push(layout.raw().shape_record(shape));
                 }
             }

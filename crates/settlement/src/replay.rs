@@ -283,16 +283,22 @@ impl Stage {
             let edit = edit?;
             stepper.reinstate(&mut self.past.reinstated, edit.priority().min(end));
             stepper.changes.sharing.note(stepper.layout, stepper.deferred, &edit);
-            stepper.apply(&edit.voiding(|id| self.past.rejected.contains(&id)), |layout, id, op| match op {
-                Op::Create { .. } => !is_again,
-                Op::Define { .. } => {
-                    !self.past.rejected.contains(&id) && layout.raw().find_constraint(id).is_none()
-                }
-                Op::Freeze(_) => !is_again && !self.past.rejected.contains(&id),
-                Op::Thaw(_) => !self.past.rejected.contains(&id),
-                Op::Start { .. } | Op::OneValue | Op::TurnOn(_) => true,
-                _ => matches!(op, Op::Write { .. } | Op::Template(_) | Op::Remove { .. } | Op::Delete { .. }),
-            });
+            stepper.apply(
+                &edit.voiding(|id| self.past.rejected.contains(&id)),
+                |layout, id, op, _| match op {
+                    Op::Create { .. } => !is_again,
+                    Op::Define { .. } => {
+                        !self.past.rejected.contains(&id) && layout.raw().find_constraint(id).is_none()
+                    }
+                    Op::Freeze(_) => !is_again && !self.past.rejected.contains(&id),
+                    Op::Thaw(_) => !self.past.rejected.contains(&id),
+                    Op::Start { .. } | Op::OneValue | Op::TurnOn(_) => true,
+                    _ => matches!(
+                        op,
+                        Op::Write { .. } | Op::Template(_) | Op::Remove { .. } | Op::Delete { .. }
+                    ),
+                },
+            );
             if !is_again {
                 self.spared.follow(stepper.layout, stepper.deferred, &edit, &self.past.rejected);
             }

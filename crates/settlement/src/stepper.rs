@@ -1,11 +1,14 @@
 //! Applying one edit to a settled layout, under one of several rules for its removals' keeps.
 
+mod runs;
+
 use std::collections::{BTreeMap, BTreeSet};
 
-use loft_layout::raw::{Context, Slot, start_of};
+use loft_layout::raw::{Context, Slot, op_priority, start_of};
 use loft_layout::{CarriedKeep, Edit, Id, Layout, Op, Priority};
 use loft_solver::{Attr, Keep, Rank};
 
+use self::runs::Run;
 use crate::deferred::Deferred;
 use crate::lost::{Behind, behind};
 use crate::notes::{self, Place, Reinstatement, Track, place_of};
@@ -85,65 +88,77 @@ pub(crate) struct Stepper<'a, 'b> {
     pub order: RemovalOrder,
 }
 
+/// Says whether to apply an op, and must accept writes, removals and deletions. It is told if that is a deletion whose constraints
+/// it has seen removed, though the layout still has them. The layout may also lack the definitions just before a definition.
+pub(crate) trait Admit: FnMut(&Layout, Priority, &Op, bool) -> bool {}
+
+impl<T: FnMut(&Layout, Priority, &Op, bool) -> bool> Admit for T {}
+
 impl Stepper<'_, '_> {
-    /// Applies the ops that `admit` accepts, which is asked before each, and must accept writes.
-    pub fn apply(&mut self, edit: &Edit, mut admit: impl FnMut(&Layout, Priority, &Op) -> bool) {
+    /// Applies the ops that it may [`Admit`].
+    pub fn apply(&mut self, edit: &Edit, mut admit: impl FnMut(&Layout, Priority, &Op, bool) -> bool) {
         let base = edit.priority();
         let mut context = Context { accepted: true, ..Context::new(base) };
         if edit.is_frame() && !self.rule.is_last_resort() {
             // Deferring so many writes costs more than making them.
-            edit.parts().for_each(|(priority, op)| _ = admit(self.layout, priority, op));
+            edit.parts().for_each(|(priority, op)| _ = admit(self.layout, priority, op, false));
             self.layout.raw_mut().apply_all(&mut context, start_of(&edit.ops), &edit.ops);
             return self.layout.raw_mut().release_templates(context);
         }
         // Removals that the author did not know of shift the versions of all that follow in the edit.
         let mut shifted = matches!(self.rule, Rule::Placed { .. });
-        for (priority, op) in edit.parts() {
-            match op {
-                _ if !admit(self.layout, priority, op) => {}
-                Op::Write { shape, field, .. } if self.rule.is_last_resort() => {
-                    self.layout.raw_mut().apply_op(&mut context, priority, op);
-                    let attr = self.layout.raw().attr_of(shape.resolve(base), field);
-                    attr.into_iter().for_each(|attr| self.lift(&mut context, attr, priority));
-                }
-                Op::Write { shape, field, value }
-                    if self.deferred.take(self.layout, shape.resolve(base), field, value, priority) => {}
-                Op::Define { .. } => {
-                    self.deferred.basins.note_definition(priority);
-                    self.layout.raw_mut().apply_op(&mut context, priority, op);
-                }
-                Op::Remove { keep, .. } if matches!(self.rule, Rule::Carried) => {
-                    keep.iter().for_each(|keep| self.track((keep.shape.resolve(base), keep.field.clone())));
-                    self.layout.raw_mut().apply_op(&mut context, priority, op);
-                }
-                Op::Remove { constraint, keep } => {
-                    self.remove(&mut context, priority, constraint.resolve(base), keep.as_deref(), shifted);
-                }
-                Op::Delete { shape } => {
-                    let Some(shape) = self.layout.raw().find_shape(shape.resolve(base)) else { continue };
-                    if !matches!(self.rule, Rule::Carried) {
-                        let constraints = match self.order {
-                            RemovalOrder::OldestFirst => self.layout.raw().constraints_on(shape),
-                            RemovalOrder::WaitingFirst => self.layout.raw().constraints_to_remove(shape),
-                        };
-                        for con in constraints {
-                            self.remove(
-                                &mut context,
-                                priority,
-                                self.layout.raw().constraint_id(con),
-                                None,
-                                true,
-                            );
-                            shifted = true;
-                        }
+        let mut first = start_of(&edit.ops);
+        for run in edit.ops.chunk_by(|one, next| Run::of(one) == Run::of(next)) {
+            if !self.apply_together(&mut context, (first, run), &mut admit) {
+                for (priority, op) in (first..).map(|at| op_priority(base, at)).zip(run) {
+                    if admit(self.layout, priority, op, false) {
+                        self.apply_op(&mut context, priority, op, &mut shifted);
                     }
-                    self.forget(shape);
-                    self.layout.raw_mut().apply_op(&mut context, priority, op);
                 }
-                _ => self.layout.raw_mut().apply_op(&mut context, priority, op),
             }
+            first += run.len();
         }
         self.layout.raw_mut().release_templates(context);
+    }
+
+    fn apply_op(&mut self, context: &mut Context, priority: Priority, op: &Op, shifted: &mut bool) {
+        let base = context.edit;
+        match op {
+            Op::Write { shape, field, .. } if self.rule.is_last_resort() => {
+                self.layout.raw_mut().apply_op(context, priority, op);
+                let attr = self.layout.raw().attr_of(shape.resolve(base), field);
+                attr.into_iter().for_each(|attr| self.lift(context, attr, priority));
+            }
+            Op::Write { shape, field, value }
+                if self.deferred.take(self.layout, shape.resolve(base), field, value, priority) => {}
+            Op::Define { .. } => {
+                self.deferred.basins.note_definition(priority);
+                self.layout.raw_mut().apply_op(context, priority, op);
+            }
+            Op::Remove { keep, .. } if matches!(self.rule, Rule::Carried) => {
+                keep.iter().for_each(|keep| self.track((keep.shape.resolve(base), keep.field.clone())));
+                self.layout.raw_mut().apply_op(context, priority, op);
+            }
+            Op::Remove { constraint, keep } => {
+                self.remove(context, priority, constraint.resolve(base), keep.as_deref(), *shifted);
+            }
+            Op::Delete { shape } => {
+                let Some(shape) = self.layout.raw().find_shape(shape.resolve(base)) else { return };
+                if !matches!(self.rule, Rule::Carried) {
+                    let constraints = match self.order {
+                        RemovalOrder::OldestFirst => self.layout.raw().constraints_on(shape),
+                        RemovalOrder::WaitingFirst => self.layout.raw().constraints_to_remove(shape),
+                    };
+                    for con in constraints {
+                        self.remove(context, priority, self.layout.raw().constraint_id(con), None, true);
+                        *shifted = true;
+                    }
+                }
+                self.forget(shape);
+                self.layout.raw_mut().apply_op(context, priority, op);
+            }
+            _ => self.layout.raw_mut().apply_op(context, priority, op),
+        }
     }
 
     fn remove(
@@ -154,9 +169,26 @@ impl Stepper<'_, '_> {
         carried: Option<&CarriedKeep>,
         shifted: bool,
     ) {
+        let keep = self.keep_of(context, priority, (id, None), carried, shifted);
+        self.layout.raw_mut().remove(id, keep);
+    }
+
+    /// Works out and notes the keep that a removal leaves, and claims its slot. What its constraint has
+    /// [`taken`](loft_solver::Solver::taken_by) may be known, if the layout is solved.
+    fn keep_of(
+        &mut self,
+        context: &mut Context,
+        priority: Priority,
+        (id, taken): (Id, Option<(Attr, Option<Priority>)>),
+        carried: Option<&CarriedKeep>,
+        shifted: bool,
+    ) -> Option<(Attr, Keep)> {
         let edit = context.edit;
         let con = self.layout.raw().find_constraint(id).filter(|_| !matches!(self.rule, Rule::Bare));
         let own = con.and_then(|con| {
+            if let Some(taken) = taken {
+                return Some(self.layout.raw_mut().keep_on(taken, priority));
+            }
             self.deferred.make_for(self.layout, con);
             self.layout.solve();
             self.layout.raw_mut().keep_for(con, priority)
@@ -188,7 +220,7 @@ impl Stepper<'_, '_> {
                 Ended { constraint: id, inputs, read, removal: priority, wish, turned, behind },
             );
         }
-        let keep = own.and_then(|own| {
+        own.and_then(|own| {
             self.track(place(&own));
             let attr = self.layout.raw_mut().kept_attr(&own, edit)?;
             let (attr, mut keep) = self.layout.raw_mut().claim_slot(attr, &own, edit, version);
@@ -196,8 +228,7 @@ impl Stepper<'_, '_> {
                 keep.rank.wish = keep.rank.wish.min(priority);
             }
             Some((attr, keep))
-        });
-        self.layout.raw_mut().remove(id, keep);
+        })
     }
 
     /// Gives a write a keep above those of its group, if it would show but for them.

@@ -1,10 +1,10 @@
 //! Following the plan from constraint to constraint, for those who explain it.
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::bodies::towards_root;
 use crate::slab::NONE;
-use crate::{Attr, Con, Rank, Solver};
+use crate::{Attr, Con, Priority, Rank, Solver};
 
 /// Gives [`Solver::output`] for many constraints, paying for the depth of each rigid group once.
 pub struct Flow<'a> {
@@ -69,6 +69,31 @@ impl Solver {
     #[inline]
     pub fn group_of(&self, attr: Attr) -> Option<u32> {
         self.node_of(attr).map(|node| self.group(node))
+    }
+
+    /// [`taken_by`](Solver::taken_by) for all the constraints of some groups that no pin holds, in a step for each. Solve first.
+    pub fn all_taken_by(&self, cons: &[Con]) -> Vec<(Attr, Option<Priority>)> {
+        let mut flow = self.flow();
+        let outputs = Vec::from_iter(cons.iter().map(|&con| flow.output(con)));
+        let computing = FxHashMap::from_iter(outputs.iter().copied().zip(0..));
+        let (mut ranks, mut stack) = (vec![None; cons.len()], Vec::from_iter(0..cons.len()));
+        while let Some(&at) = stack.last() {
+            let (con, output, depth, mut weakest) = (cons[at], outputs[at], stack.len(), Rank::LOCKED);
+            for input in self.terms(con).take(self.adjustable(con)).filter(|&it| it != output) {
+                match computing.get(&input).map(|&other: &usize| (other, ranks[other])) {
+                    Some((other, None)) => stack.push(other),
+                    Some((_, Some(rank))) => weakest = weakest.min(rank),
+                    None => weakest = weakest.min(self.graph.attributes.wish(input).0),
+                }
+            }
+            if stack.len() == depth {
+                let definition = (self.term(con, 0) == output).then(|| self.graph.definition(con.0).rank);
+                ranks[at] = definition.max(Some(weakest));
+                stack.pop();
+            }
+        }
+        let wishes = ranks.into_iter().map(|rank| rank.filter(|&it| it != Rank::LOCKED).map(|it| it.wish));
+        outputs.into_iter().zip(wishes).collect()
     }
 
     /// A reader of the plan as of the last solve.

@@ -90,6 +90,8 @@ impl RawMut<'_> {
         fn barred_by_other_freezes(edit: Id, ties: &[Con]) -> Vec<Con> = barred_by_other_freezes;
         /// The keep that removing a constraint at `priority` must carry, if it is active. Solve first.
         fn keep_for(con: Con, priority: Priority) -> Option<CarriedKeep> = keep_for;
+        /// The same, given what the constraint has [taken](loft_solver::Solver::taken_by).
+        fn keep_on(taken: (Attr, Option<Priority>), priority: Priority) -> CarriedKeep = keep_on;
         /// The attribute that a carried keep is for, if it still exists.
         fn kept_attr(keep: &CarriedKeep, edit: Priority) -> Option<Attr> = kept_attr;
         /// An attribute, which is added unwritten if its shape lacks it and may have it. Name it or give it a slot next.
