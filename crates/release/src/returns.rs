@@ -11,13 +11,12 @@ use crate::compare::differing;
 /// The ids of a release's shapes that returning edits have changed or deleted, and how many shapes they have added to its part.
 ///
 /// `merged` is the release with those edits alone, as any copy would apply them. `settled` has them in their order, and later work
-/// too. A shape counts if it differs in both, so neither that work nor a rejected definition is blamed. With no `merged`, and for
-/// the shapes that `unseen` work named, all differences count.
+/// too. A shape counts if it differs in both, so neither that work nor a rejected definition is blamed. With no `merged`, all
+/// differences count.
 pub fn changed_on_return(
     release: &Layout,
     part: Option<&Query>,
     mut merged: Option<Layout>,
-    unseen: &[String],
     settled: &Layout,
 ) -> (Vec<String>, usize) {
     let differs_in = |shape: ShapeView, other: &Layout| {
@@ -29,10 +28,8 @@ pub fn changed_on_return(
         merged.solve();
     }
     let others = Vec::from_iter(merged.iter().chain([settled]));
-    let changed = shapes_of(release, part).into_iter().filter(|&it| {
-        let is_unseen = unseen.iter().any(|name| *name == it.name());
-        others[if is_unseen { others.len() - 1 } else { 0 }..].iter().all(|other| differs_in(it, other))
-    });
+    let changed =
+        shapes_of(release, part).into_iter().filter(|&it| others.iter().all(|other| differs_in(it, other)));
     let is_added = |it: &ShapeView| {
         release.shape_with(it.id()).is_none()
             && others.iter().all(|other| other.shape_with(it.id()).is_some())

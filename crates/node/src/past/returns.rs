@@ -73,8 +73,10 @@ async fn tell(node: &Arc<Node>) -> Result<(), Problem> {
     let mut cases = Vec::new();
     for record in all(&register).into_iter().filter(|it| it.outcome.is_none()) {
         let release = releases::find(node, &record.release).await?;
+        // Unseen work comes back in the other sites' batches, among their later edits.
         let had = register
             .get(&format!("{HAD_AREA}{}", release.name))
+            .filter(|_| release.absence.unseen.is_empty())
             .and_then(|it| postcard::from_bytes(&it.value).ok());
         let (sites, visible, there) = (record.without.clone(), visible.clone(), node.clone());
         let stretch =
@@ -91,13 +93,12 @@ async fn tell(node: &Arc<Node>) -> Result<(), Problem> {
     }
     let live = crate::live::of(node);
     live.await_record(true).await?;
-    for (mut record, Release { name, part, contents, absence, .. }, merged) in cases {
+    for (mut record, Release { name, part, contents, .. }, merged) in cases {
         let settled = live.settled_copy().await?;
         let compare = move |release: &mut Layout| {
             let merged = merged.and_then(|it| Layout::load(&it).ok());
             let sure = merged.is_some();
-            let unseen = Vec::from_iter(absence.unseen.into_iter().flat_map(|it| it.shapes));
-            let (ids, added) = changed_on_return(release, part.as_ref(), merged, &unseen, &settled);
+            let (ids, added) = changed_on_return(release, part.as_ref(), merged, &settled);
             let (count, mut size_bytes) = (ids.len(), 0);
             let shapes = ids.into_iter().take_while(|id| {
                 size_bytes += id.len() + 3;
