@@ -458,6 +458,7 @@ paths:
         - $ref: "#/components/parameters/branch"
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/sync"
+        - $ref: "#/components/parameters/without"
         - $ref: "#/components/parameters/timeout"
       requestBody:
         required: true

@@ -15,7 +15,7 @@ use tokio::time::timeout;
 use crate::call::{Answer, Call};
 use crate::draft::Seal;
 use crate::problem::Json;
-use crate::reads::catch_up;
+use crate::reads::catch_up_for_work;
 use crate::{Draft, Live, Problem, plans};
 
 /// A longer edit could hold up other requests for longer than cloning the layout does, so it is worked out on a clone.
@@ -38,7 +38,7 @@ pub async fn draft(
     call.user.require_for_edit(|| request.as_ref().is_ok_and(Request::only_comments))?;
     let request = request?;
     let branch = call.take_text("branch")?;
-    catch_up(&live, &mut call).await?;
+    let live = catch_up_for_work(&live, &mut call).await?;
     let drafting = async {
         let permit = live.permit(&call.user);
         if let Some(branch) = branch {

@@ -28,7 +28,7 @@ use crate::call::{Answer, Call};
 use crate::live::Basis;
 use crate::live::Rest;
 use crate::problem::Json;
-use crate::reads::{catch_up, catch_up_settled, in_time_for_sites, in_time_on};
+use crate::reads::{catch_up_for_work, catch_up_settled, in_time_for_sites, in_time_on};
 use crate::{Draft, Live, Problem};
 
 /// The export of a ship with as many shapes as a layout can have takes 3.2 GiB.
@@ -210,7 +210,7 @@ pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap
     let is_partial = call.take_flag("partial")?;
     let key = call.take("key", "text that is not empty", |it| (!it.is_empty()).then(|| it.to_owned()))?;
     let most_returned = call.take_number("return_up_to", 0..=MOST_PARTS_RETURNED)?.unwrap_or(0);
-    catch_up(&live, &mut call).await?;
+    let live = catch_up_for_work(&live, &mut call).await?;
     let mut request = blake3::Hasher::new();
     // Whoever has a new fingerprint has looked at the layout again, so that is a new request too.
     let mark = key.as_ref().or(expected.as_ref());

@@ -10,7 +10,7 @@ use loft_wire::Permit;
 
 use crate::call::{Answer, Call};
 use crate::problem::Json;
-use crate::reads::{Named, answer, catch_up, name_in, unknown};
+use crate::reads::{Named, answer, catch_up_for_work, name_in, unknown};
 use crate::{Live, Problem};
 
 /// A request as the holder of a permit may make it.
@@ -61,7 +61,7 @@ pub(crate) async fn make(
     plan: impl FnOnce(&Layout) -> Result<Request, Problem> + Send + 'static,
 ) -> Answer {
     call.user.require(Role::Editor)?;
-    catch_up(&live, &mut call).await?;
+    let live = catch_up_for_work(&live, &mut call).await?;
     call.allow_for_layout(&live).await?;
     let permit = live.permit(&call.user);
     let drafting =

@@ -38,6 +38,6 @@ pub use loft_authoring::{LOOK_INTERVAL_US, Sweeper};
 pub use oversight::{MAX_REQUESTS_PER_USER, Place, stream_until};
 pub use plans::Planning;
 pub use problem::{Json, Problem};
-pub use reads::{ProblemListing, catch_up, settle};
+pub use reads::{ProblemListing, catch_up, catch_up_for_work, settle};
 pub use routes::router;
 pub use turns::{Turn, Turns};

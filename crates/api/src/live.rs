@@ -14,7 +14,7 @@ use futures_util::future::try_join;
 use loft_access::User;
 use loft_authoring::{Authoring, Delivery};
 use loft_exchange::{Absence, Incoming, Report};
-use loft_layout::{Id, Layout, Refusal, Rejection, Request, Verdict, VerdictState, Writer};
+use loft_layout::{Correction, Id, Layout, Refusal, Rejection, Request, Verdict, VerdictState, Writer};
 use loft_record::{Finding, Inbox, OpenEntry};
 use loft_wire::{
     Author, Dialled, ErrorKind, Evidence, FeedItem, Proof, Sent, ToCopy, ToServer, Unpacker, Vector, Whose,
@@ -67,6 +67,8 @@ pub struct Live {
     visit_turn: Arc<Mutex<()>>,
     settled_turn: Arc<Mutex<()>>,
     clone_turn: Turns,
+    /// What settlement would correct, were it not waiting for a site. Clones and drafts have that.
+    foreseen: Arc<[Correction]>,
 }
 
 impl Live {
@@ -82,7 +84,12 @@ impl Live {
             visit_turn,
             settled_turn,
             clone_turn: Turns::new(1),
+            foreseen: Arc::default(),
         }
+    }
+
+    pub(crate) fn foreseeing(&self, corrections: Vec<Correction>) -> Self {
+        Self { foreseen: corrections.into(), ..self.clone() }
     }
 
     /// Reads from one state that holds every edit that this server has called saved. Be quick: snapshots wait.
@@ -193,7 +200,11 @@ impl Live {
             }
             Ok(Draft::new(authored, visible))
         };
-        if is_large { self.visit_clone(draft).await? } else { self.visit(draft).await? }
+        if is_large || !self.foreseen.is_empty() {
+            self.visit_clone(draft).await?
+        } else {
+            self.visit(draft).await?
+        }
     }
 
     /// Works out an edit of any size on a clone of the layout, from which `plan` first makes the request.
@@ -542,6 +553,10 @@ impl Live {
         &self,
         work: impl FnOnce(&mut Layout, Moment) -> T + Send + 'static,
     ) -> Result<T, Problem> {
+        let foreseen = self.foreseen.clone();
+        let work = move |layout: &mut Layout, moment| {
+            work(layout.foreseeing(&foreseen).as_mut().unwrap_or(layout), moment)
+        };
         self.on_clone(self.visit(|layout, moment| (layout.clone(), moment)), work).await
     }
 

@@ -11,7 +11,7 @@ use loft_layout::{Layout, Request, Value};
 use crate::call::{Answer, Call};
 use crate::consent::{Consent, Weighed};
 use crate::draft::Seal;
-use crate::{Json, Live, Problem, catch_up};
+use crate::{Json, Live, Problem, catch_up_for_work};
 
 /// Room for the edit that takes back the import of a whole ship.
 pub(crate) const MAX_PLAN_BYTES: usize = 96 << 20;
@@ -151,7 +151,7 @@ pub async fn apply(
     call.allow_for_layout(&live).await?;
     let text = call.text(body, MAX_PLAN_BYTES).await?;
     call.allow_for(text.len() as u64);
-    catch_up(&live, &mut call).await?;
+    let live = catch_up_for_work(&live, &mut call).await?;
     let plan = move |layout: &Layout| {
         let malformed =
             |error| Problem::malformed(format!("the body must be a release's `difference`: {error}"));

@@ -21,7 +21,7 @@ use crate::branches::{not_found, open, summary};
 use crate::call::{Answer, Call};
 use crate::consent::Consent;
 use crate::plans::{describe, take_limit};
-use crate::reads::{Named, catch_up, name_in};
+use crate::reads::{Named, catch_up_for_work, name_in};
 use crate::{Draft, Json, Live, Problem};
 
 const WAITS: Waits = Waits {
@@ -88,7 +88,7 @@ pub async fn compare(
     path: Named,
 ) -> Answer {
     let (name, manner) = (name_in(path)?, Manner::take(&mut call)?);
-    catch_up(&live, &mut call).await?;
+    let live = catch_up_for_work(&live, &mut call).await?;
     call.allow_for_layout(&live).await?;
     let working =
         live.with_copy(move |layout| Ok(compared(open(layout, &name)?, &gate, &Consent::None, manner).1));
@@ -105,7 +105,7 @@ pub async fn publish(
     let (name, manner) = (name_in(path)?, Manner::take(&mut call)?);
     loft_branch::check_name(&name)?;
     let (consent, version) = (Consent::take(&mut call)?, call.take_text("version")?);
-    catch_up(&live, &mut call).await?;
+    let live = catch_up_for_work(&live, &mut call).await?;
     call.allow_for_layout(&live).await?;
     let finding = live.read(move |layout| Branch::of(layout, &name).identity());
     let branch = call.in_time("the layout, which is busy", finding).await?;

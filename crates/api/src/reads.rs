@@ -38,7 +38,21 @@ pub async fn catch_up(live: &Live, call: &mut Call) -> Result<(), Problem> {
     }
 }
 
-/// The same, for a route that reads the settled layout if it has synced, and says which it must. So a follower of the feed reads
+/// The same, for a route that works from the live layout's values. The clones and drafts of the result have those of the priority order.
+pub async fn catch_up_for_work(live: &Live, call: &mut Call) -> Result<Live, Problem> {
+    call.take_without()?;
+    let (sites, mut goal) = (call.without.clone(), None);
+    if sites.is_empty() {
+        return catch_up(live, call).await.map(|()| live.clone());
+    }
+    let syncing = async { live.host.goal_without(&sites).await.map(|it| goal = Some(it)) };
+    catch_up_by(live, call, true, syncing).await?;
+    let ((_, corrections), absence) = goal.expect("it has synced");
+    call.absence = absence;
+    Ok(live.foreseeing(corrections))
+}
+
+/// The same as [`catch_up`], for a route that reads the settled layout if it has synced, and says which it must. So a follower of the feed reads
 /// nothing that settlement takes back. The route `syncs` unless it is told not to.
 pub(crate) async fn catch_up_settled(live: &Live, call: &mut Call, syncs: bool) -> Result<Basis, Problem> {
     call.take_without()?;

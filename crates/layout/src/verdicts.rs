@@ -245,6 +245,17 @@ impl Layout {
         })
     }
 
+    /// A solved clone that has some corrections which no ruling has given yet, unless they would change nothing.
+    pub fn foreseeing(&self, corrections: &[crate::Correction]) -> Option<Self> {
+        let corrections = Vec::from_iter(corrections.iter().filter(|it| self.would_take(it)).cloned());
+        (!corrections.is_empty()).then(|| {
+            let mut layout = self.clone();
+            layout.apply_ruling(&Ruling { corrections, ..Ruling::default() });
+            layout.solve();
+            layout
+        })
+    }
+
     /// Whether a correction would change a keep.
     pub fn would_take(&self, crate::Correction { shape, field, slot }: &crate::Correction) -> bool {
         match self.raw().attr_of(*shape, field).and_then(|attr| self.slot(attr)) {

@@ -10,7 +10,7 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use loft_cluster::ClusterFile;
 use loft_exchange::Absence;
-use loft_layout::{Correction, Layout, Ruling};
+use loft_layout::{Correction, Layout};
 use loft_wire::Vector;
 use serde::Deserialize;
 
@@ -57,13 +57,6 @@ pub struct Foreseen {
 impl Foreseen {
     /// It is a clone only if one of them would change something.
     pub fn over<'a>(&self, layout: &'a Layout) -> Cow<'a, Layout> {
-        let corrections = Vec::from_iter(self.keeps.iter().filter(|it| layout.would_take(it)).cloned());
-        if corrections.is_empty() {
-            return Cow::Borrowed(layout);
-        }
-        let mut layout = layout.clone();
-        layout.apply_ruling(&Ruling { corrections, ..Ruling::default() });
-        layout.solve();
-        Cow::Owned(layout)
+        layout.foreseeing(&self.keeps).map_or(Cow::Borrowed(layout), Cow::Owned)
     }
 }

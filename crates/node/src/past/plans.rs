@@ -66,7 +66,7 @@ async fn restore(
                 "the body must be {{\"where\": QUERY}} or {{\"shapes\": [ID]}}: {error}"
             ))
         })?;
-    catch_up(&node, &mut call).await?;
+    let live = loft_api::catch_up_for_work(&live, &mut call).await?;
     call.allow_for_layout(&live).await?;
     let release = find(&node, &name).await?;
     let turn = layout_turn(&node).await;

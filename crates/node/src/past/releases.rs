@@ -261,7 +261,7 @@ async fn export(mut call: Call, State(node): Asked, Path((_, name)): Named) -> R
 async fn compare(mut call: Call, State(node): Asked, Path((_, name)): Named) -> Result<Response, Problem> {
     let to = call.take_text("to")?;
     let limit = call.take_number("limit", 0..=MAX_DIFFERENCES)?.unwrap_or(DEFAULT_DIFFERENCES) as usize;
-    catch_up(&node, &mut call).await?;
+    let live = loft_api::catch_up_for_work(&crate::live::of(&node), &mut call).await?;
     let from = find(&node, &name).await?;
     // The live layout is compared in the release's part alone.
     let mut parts = [from.part.clone(), from.part];
@@ -273,7 +273,7 @@ async fn compare(mut call: Call, State(node): Asked, Path((_, name)): Named) -> 
             parts[1] = to.part;
             Ok(Snapshot::of(&node, to.contents.state).await?)
         }
-        None => Err(crate::live::of(&node).with_copy(std::mem::take).await?),
+        None => Err(live.with_copy(std::mem::take).await?),
     };
     let differences = aside::light(move || {
         let _turn = turn;

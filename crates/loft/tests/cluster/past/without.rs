@@ -113,6 +113,34 @@ fn papers_and_syncs_without_a_site_have_the_priority_order_of_the_rest_and_say_w
 }
 
 #[test]
+fn a_draft_without_a_site_starts_from_the_priority_order_of_the_rest() {
+    let (cluster, _copies) = after_a_cut();
+    let api = Api::at(&cluster, "a-1");
+    api.post("edits", &api.post("drafts?without=c", &json!({"op": "move", "shapes": ["B"], "dx": 1})));
+    assert_eq!(api.get("values?attr=B.x&without=c")["values"]["B.x"], 111);
+}
+
+#[test]
+fn a_freeze_without_a_site_holds_the_priority_order_of_the_rest() {
+    let (cluster, mut copies) = after_a_cut();
+    run(&cluster, "freeze f --where id=\"B\" --without c");
+    assert_eq!(x_in(&run_incomplete(&cluster, "export --without c"), "B"), 110);
+    cluster.cut(&[]);
+    assert_converged(&mut copies);
+    assert_eq!(copies[0].get("B.x"), 110);
+}
+
+#[test]
+#[should_panic(expected = "it starts from another value than it showed")]
+fn a_clients_edit_after_a_sync_without_a_site_starts_from_what_it_showed() {
+    let (_cluster, [mut a, _b, _c]) = after_a_cut();
+    a.ask(json!({"op": "sync", "without": ["c"]}), "synced");
+    assert_eq!(a.get("B.x"), 110);
+    a.save(json!({"op": "move", "shapes": ["B"], "dx": 1}));
+    assert_eq!(a.get("B.x"), 111, "it starts from another value than it showed");
+}
+
+#[test]
 fn a_release_without_a_site_reaches_it_unchanged_and_its_maker_hears_what_the_return_changed() {
     let (mut cluster, [mut a, _b, _c]) = after_a_cut();
     let release = json_of(&cluster, "release create r1 --without c");
@@ -154,7 +182,8 @@ fn a_release_without_a_site_reaches_it_unchanged_and_its_maker_hears_what_the_re
 fn a_release_without_a_dead_site_of_six_names_the_unseen_work() {
     let mut cluster = Cluster::start(&["--sites", "6", "--servers", "1", "--allow-faults"]);
     let mut copy = cluster.copy("f");
-    ["A", "B"].into_iter().for_each(|shape| copy.save_box(shape, 0));
+    ["A", "B", "C"].into_iter().for_each(|shape| copy.save_box(shape, 0));
+    copy.save(json!({"op": "define", "constraint": "bc", "eq": "C.x = B.x + 10"}));
     copy.sync();
     cut_off(&cluster, "f", &["a", "b", "c", "d", "e"]);
     eventually("f is away", || cluster.status_of("a-1")["server"]["absent"] == json!(["f"]));
@@ -172,5 +201,5 @@ fn a_release_without_a_dead_site_of_six_names_the_unseen_work() {
     cluster.restart("f-1");
     let outcome = || json_of(&cluster, "release list")["returns"][0]["outcome"].clone();
     eventually("the return is worked out", || !outcome().is_null());
-    assert_eq!(outcome()["shapes"], json!(["A", "B"]));
+    assert_eq!(outcome()["shapes"], json!(["A", "B", "C"]), "the unseen edit has pulled C along");
 }
