@@ -28,8 +28,9 @@ Five planted faults were each caught: a lost last edit, a release that lacks sav
 | Merged deposits, a loss of power at the other sites, and kills during the release | 22,530 | 14,207 | 31 | 0 |
 | Merged deposits, with a second cut during the release | 21,755 | 13,149 | 31 | 0 |
 | A site is abandoned after the rest have restarted. The 101 edits that only it had were in rescued files | 4,801 | 499 | 1 | 0 |
+| The run with six sites again, with merged deposits | 16,504 | 512 | 78 | 0 |
 
-The last three ran on `74bb8485` with the first fix below, and the others on `bafb7a56` or just before, when deposits were not yet merged. The machine's load was 160 to 420, so no time was judged. Cuts lasted up to 95 s.
+The last ran on `74bb8485` with both fixes below, the three before it with the first, and the others on `bafb7a56` or just before, when deposits were not yet merged. The machine's load was 160 to 420, so no time was judged. Cuts lasted up to 95 s.
 The checker first took exit status 0 of a backup to mean that it was whole. It warns, by design, and the manual now says so.
 
 The earlier scripts pass too: one site of six cut off, a heal on small disks, and an upgrade from 0.5.0 with 1,565 edits saved meanwhile. So do 600,000 `unseen` edits. At their return the other sites waited 0.37 s for `saved` and 0.71 s to see each other, but 23 s for a verdict, and `sync` took 84 s. That was one run, and is not traced.
