@@ -30,8 +30,8 @@ pub(super) struct Untidy {
     bounds: BTreeSet<Id>,
     /// Those formulas, each with its anchor.
     formulas: BTreeMap<Id, (Id, Field)>,
-    /// The bounds whose ids have been removed as those of their formulas.
-    removed: BTreeSet<Id>,
+    /// The bounds whose ids have been removed as those of formulas, each with whether that was another body's.
+    removed: BTreeMap<Id, bool>,
     /// The bounds without which the edit is refused.
     required: BTreeSet<Id>,
     /// The bodies that have been looked at.
@@ -74,7 +74,9 @@ impl Untidy {
             self.note_body(raw.attribute_view(solver.term(con, 0)));
         }
         let namesake = layout.check(&constraint.name()).filter(|it| is_formula && it.kept().is_some());
-        self.removed.extend(namesake.map(|it| it.id()));
+        // A race with the removal of a tie can leave a formula with the id of a bound that is no longer on its body.
+        let is_astray = |check: CheckView| bounds_of(&constraint).iter().all(|it| it.0.id() != check.id());
+        self.removed.extend(namesake.map(|it| (it.id(), is_astray(it))));
     }
 
     /// Notes a check that is about to go.
@@ -200,9 +202,10 @@ impl Draft<'_> {
             let removal = removal.or(check.map(|it| Request::Uncheck { check: it.name().into() }));
             removal.iter().try_for_each(|it| self.imply(it))?;
         }
-        while let Some(bound) = self.untidy.removed.pop_first() {
+        while let Some((bound, is_astray)) = self.untidy.removed.pop_first() {
             self.solve();
-            let check = self.layout.check_with(bound).filter(|it| lacks_its_formula(self.layout, it));
+            let check =
+                self.layout.check_with(bound).filter(|it| is_astray || lacks_its_formula(self.layout, it));
             let removal = check.map(|it| Request::Uncheck { check: it.name().into() });
             removal.iter().try_for_each(|it| self.imply(it))?;
         }

@@ -248,7 +248,6 @@ fn a_bound_does_not_push_through_a_tie_that_was_removed_meanwhile() {
 }
 
 #[test]
-#[should_panic(expected = "the bound's check has stayed")]
 fn such_a_bound_is_removed_by_its_id() {
     let mut yard = crate::yard::Yard::new(&[]);
     for (id, eq) in
