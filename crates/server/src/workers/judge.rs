@@ -11,6 +11,7 @@ use loft_wire::FeedItem;
 
 use super::live::apply;
 use super::rebuild::NOT_BEGUN;
+use super::unsolved::Unsolved;
 use super::{Failure, Finished, RebuildTask, Task};
 use crate::arbiter::{Aged, Tag};
 use crate::copies::feed_item_bytes;
@@ -110,11 +111,11 @@ pub(crate) struct Judge {
     bench: Option<Bench>,
     /// During a rebuild.
     understudy: Option<Box<Understudy>>,
-    unsolved_bytes: usize,
+    unsolved: Unsolved<MAX_UNSOLVED_BYTES>,
 }
 
 impl Judge {
-    pub fn run(&mut self, task: JudgeTask) -> Result<Option<Finished>, Failure> {
+    pub fn run(&mut self, task: JudgeTask, is_behind: bool) -> Result<Option<Finished>, Failure> {
         match task {
             JudgeTask::Seat(layout) => {
                 *self = Self { bench: layout.map(|it| Bench::Clone(it.0)), ..Self::default() }
@@ -127,15 +128,15 @@ impl Judge {
                 let bench = self.bench.as_mut().expect("nothing is heard before the judge is seated");
                 for item in &items {
                     bench.apply(item)?;
-                    self.unsolved_bytes += feed_item_bytes(item);
+                    self.unsolved.add(feed_item_bytes(item), is_behind);
                 }
                 let layout = bench.layout_mut();
                 if let Some(case) = case {
                     return Ok(Some(Finished::Judged { tag: case.tag, judgement: judge(layout, case) }));
                 }
-                if self.unsolved_bytes > MAX_UNSOLVED_BYTES {
+                if self.unsolved.is_due() {
                     layout.solve();
-                    self.unsolved_bytes = 0;
+                    self.unsolved = Unsolved::default();
                 }
             }
         }

@@ -11,6 +11,7 @@ use loft_settlement::Understudy;
 use loft_wire::{FeedItem, ToCopy, Vector};
 
 use super::rebuild::NOT_BEGUN;
+use super::unsolved::Unsolved;
 use super::{Candidate, Cloned, Failure, Finished, RebuildTask, Task};
 use crate::arbiter::Tag;
 use crate::copies::feed_item_bytes;
@@ -19,10 +20,12 @@ use crate::item::Item;
 use crate::ledger::Ledger;
 use crate::stored::{Checkpoint, Patch};
 
-/// Solving is put off until something is read, but for no more than this many edits.
+/// Solving is put off until something is read, but for no more than this many edits while it keeps up.
 const MAX_UNSOLVED_EDITS: usize = 4_096;
 /// The same for building it, in items.
 const MAX_UNAPPLIED_ITEMS: usize = 50_000;
+/// It is behind if it is given more than this at once. That is about a thousand edits.
+pub(super) const USUAL_GATHERING_BYTES: usize = 128 << 10;
 
 #[derive(Debug)]
 pub(crate) enum LiveTask {
@@ -85,7 +88,7 @@ pub(crate) struct Live {
     unbuilt: Option<(Bytes, Vec<FeedItem>)>,
     layout: Layout,
     frames: Frames,
-    unsolved_edits: usize,
+    unsolved: Unsolved<MAX_UNSOLVED_EDITS>,
     /// During an audit.
     understudy: Option<Box<Understudy>>,
 }
@@ -96,7 +99,7 @@ impl Live {
             unbuilt: checkpoint.map(|it| (it, Vec::new())),
             layout: Layout::new(),
             frames: Frames::default(),
-            unsolved_edits: 0,
+            unsolved: Unsolved::default(),
             understudy: None,
         }
     }
@@ -105,7 +108,7 @@ impl Live {
     pub fn replay(&mut self, item: FeedItem) -> Result<(), Failure> {
         match &mut self.unbuilt {
             Some((_, items)) if items.len() < MAX_UNAPPLIED_ITEMS => items.push(item),
-            _ => _ = self.run(LiveTask::Apply(vec![item]))?,
+            _ => _ = self.run(LiveTask::Apply(vec![item]), false)?,
         }
         Ok(())
     }
@@ -114,8 +117,8 @@ impl Live {
     pub fn build(&mut self) -> Result<(), Failure> {
         if let Some((checkpoint, items)) = &self.unbuilt {
             self.layout = Layout::load(checkpoint)?;
-            self.unsolved_edits =
-                items.iter().map(|item| apply(&mut self.layout, item)).sum::<Result<_, _>>()?;
+            let edits = items.iter().map(|item| apply(&mut self.layout, item)).sum::<Result<_, _>>()?;
+            self.unsolved.add(edits, false);
         }
         self.unbuilt = None;
         Ok(())
@@ -124,25 +127,25 @@ impl Live {
     pub fn solved(&mut self) -> &mut Layout {
         self.frames.finish(&mut self.layout);
         self.layout.solve();
-        self.unsolved_edits = 0;
+        self.unsolved = Unsolved::default();
         &mut self.layout
     }
 
-    fn apply(&mut self, item: &FeedItem) -> Result<(), Failure> {
+    fn apply(&mut self, item: &FeedItem, is_behind: bool) -> Result<(), Failure> {
         let FeedItem::Batch { edits, .. } = item else {
             if item.is_patch() {
                 self.frames.finish(&mut self.layout);
             }
             return apply(&mut self.layout, item).map(drop);
         };
-        self.unsolved_edits += edits.len();
+        self.unsolved.add(edits.len(), is_behind);
         for bytes in edits {
             self.frames.apply(&mut self.layout, Edit::decode(bytes)?);
         }
         Ok(())
     }
 
-    pub fn run(&mut self, task: LiveTask) -> Result<Option<Finished>, Failure> {
+    pub fn run(&mut self, task: LiveTask, is_behind: bool) -> Result<Option<Finished>, Failure> {
         self.build()?;
         if !matches!(task, LiveTask::Apply(_)) {
             self.frames.finish(&mut self.layout);
@@ -150,8 +153,8 @@ impl Live {
         Ok(match task {
             LiveTask::Apply(items) => {
                 for item in &items {
-                    self.apply(item)?;
-                    if self.unsolved_edits > MAX_UNSOLVED_EDITS {
+                    self.apply(item, is_behind)?;
+                    if self.unsolved.is_due() {
                         self.solved();
                     }
                 }

@@ -16,6 +16,7 @@ mod pack;
 mod rebuild;
 mod scrub;
 mod trailing;
+mod unsolved;
 
 use std::io;
 use std::sync::Arc;
@@ -394,15 +395,20 @@ impl Worker {
 
 impl Machine {
     fn run(&mut self, jobs: Vec<Job>, results: &mut Vec<Finished>) -> Result<(), Failure> {
+        let is_behind = match self {
+            // Its jobs are left to gather.
+            Machine::Live(_) => jobs.iter().map(Job::size_bytes).sum::<usize>() > live::USUAL_GATHERING_BYTES,
+            _ => jobs.len() > 1,
+        };
         for job in jobs {
             match (&mut *self, job.task) {
                 (Machine::Log(log), Task::Log(task)) => log.append(task)?,
                 (Machine::Archive(archive), Task::Archive(task)) => archive.run(task, results)?,
-                (Machine::Live(live), Task::Live(task)) => results.extend(live.run(task)?),
+                (Machine::Live(live), Task::Live(task)) => results.extend(live.run(task, is_behind)?),
                 (Machine::Trailing(settler), Task::Trailing(task)) => {
                     settler.build().and_then(|()| settler.run(task, results))?
                 }
-                (Machine::Judge(judge), Task::Judge(task)) => results.extend(judge.run(task)?),
+                (Machine::Judge(judge), Task::Judge(task)) => results.extend(judge.run(task, is_behind)?),
                 (Machine::Inbox(pager), Task::Inbox(task)) => results.push(pager.run(task)?),
                 (Machine::Scrub(scrubber), Task::Scrub(task)) => results.extend(scrubber.run(task)?),
                 (Machine::Pack, Task::Pack(task)) => results.push(task.run()?),

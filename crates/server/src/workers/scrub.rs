@@ -87,7 +87,7 @@ impl Scrubber {
             match stored::decode(&bytes)? {
                 Logged::Item(item) => _ = replica.offer(config, [item]),
                 Logged::Merge(patch) if !replica.visible().covers(&patch.ledger.vector) => {
-                    live.run(LiveTask::Apply(vec![replica.merge(config, patch).shown]))?;
+                    live.run(LiveTask::Apply(vec![replica.merge(config, patch).shown]), false)?;
                 }
                 _ => {}
             }
@@ -108,5 +108,5 @@ impl Scrubber {
 
 fn show(replica: &mut Replica, live: &mut Live, upto: &Vector) -> Result<(), Failure> {
     let shown = replica.promote(|item| upto.at(item.source()) >= item.seq());
-    live.run(LiveTask::Apply(shown.into_iter().map(|(_, shown)| shown).collect())).map(drop)
+    live.run(LiveTask::Apply(shown.into_iter().map(|(_, shown)| shown).collect()), false).map(drop)
 }
