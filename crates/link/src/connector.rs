@@ -14,12 +14,13 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_tungstenite::tungstenite::Error;
-use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
+use tokio_tungstenite::tungstenite::protocol::{self, WebSocketConfig};
 use tokio_tungstenite::{WebSocketStream, client_async_with_config};
 use tokio_util::either::Either;
 
 use crate::prompt::make_prompt;
 use crate::roaming::Roaming;
+use crate::tap::Tapped;
 use crate::tcp;
 use crate::tls::{Certificate, check_plain, client_config, host_of};
 
@@ -34,7 +35,7 @@ const CALL_PATIENCE: Duration = Duration::from_secs(15);
 pub const READ_BUFFER_BYTES: usize = 8 << 10;
 
 /// An open WebSocket to a node.
-pub type Socket = WebSocketStream<Either<Roaming, Box<TlsStream<Roaming>>>>;
+pub type Socket = WebSocketStream<Tapped<Either<Roaming, Box<TlsStream<Roaming>>>>>;
 
 /// Reaches the nodes of one cluster, as the holder of its file. Clones share their connections.
 #[derive(Clone)]
@@ -241,6 +242,7 @@ impl Connector {
                 }
                 None => Either::Left(stream),
             };
+            let stream = Tapped::new(stream, protocol::Role::Client);
             // The stream is what it is by now, so the scheme has no effect.
             Ok(client_async_with_config(format!("ws://{address}{path}"), stream, Some(config)).await?.0)
         };
@@ -250,11 +252,13 @@ impl Connector {
 
 /// Where a WebSocket's own end is, and its other.
 pub fn ends_of(socket: &Socket) -> io::Result<[std::net::SocketAddr; 2]> {
-    let stream = match socket.get_ref() {
-        Either::Left(plain) => plain.get_ref()?,
-        Either::Right(tls) => tls.get_ref().0.get_ref()?,
-    };
-    Ok([stream.local_addr()?, stream.peer_addr()?])
+    socket.get_ref().inspect(|stream| {
+        let stream = match stream {
+            Either::Left(plain) => plain.get_ref()?,
+            Either::Right(tls) => tls.get_ref().0.get_ref()?,
+        };
+        Ok([stream.local_addr()?, stream.peer_addr()?])
+    })
 }
 
 /// For [`Connector::dial`]: a WebSocket that takes no frame or message larger than this.

@@ -25,6 +25,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 use tokio_io_timeout::TimeoutWriter;
+use tokio_tungstenite::tungstenite::protocol::Role;
 use tokio_util::either::Either;
 
 use crate::prompt::make_prompt;
@@ -32,6 +33,7 @@ use crate::roaming::Roaming;
 use crate::shortcut::{self, Shortcuts};
 use crate::sparing::warn_sparingly;
 use crate::strangers::{Evictable, Eviction, MAX_STRANGERS, Stranger, Strangers};
+use crate::tap::{Tap, Tapped};
 use crate::tls::Acceptor;
 use crate::unread::Explained;
 
@@ -61,6 +63,8 @@ pub struct Caller {
     pub node: Option<Arc<str>>,
     /// Whether the node was at its limit of connections.
     pub is_spare: bool,
+    /// For when it has become a WebSocket.
+    pub tap: Tap,
     seat: Arc<Seat>,
 }
 
@@ -106,7 +110,14 @@ impl Caller {
     pub(crate) fn of_node(address: SocketAddr, name: String, place: OwnedSemaphorePermit) -> Self {
         let (as_stranger, eviction) = Default::default();
         let seat = Seat { _place: place, as_stranger, eviction, turn: Mutex::new(Turn::Needless) };
-        Self { address, called: None, node: Some(name.into()), is_spare: false, seat: Arc::new(seat) }
+        Self {
+            address,
+            called: None,
+            node: Some(name.into()),
+            is_spare: false,
+            tap: Tap::default(),
+            seat: Arc::new(seat),
+        }
     }
 
     /// Puts this connection ahead of strangers', though it still counts against its address.
@@ -194,8 +205,14 @@ pub(crate) async fn serve_each(
         };
         let (as_stranger, turn) = (Mutex::new(Some(as_stranger)), Mutex::new(Turn::Awaited));
         let seat = Arc::new(Seat { _place: place, as_stranger, eviction: eviction.clone(), turn });
-        let caller =
-            Caller { address, called: stream.local_addr().ok(), node: None, is_spare, seat: seat.clone() };
+        let caller = Caller {
+            address,
+            called: stream.local_addr().ok(),
+            node: None,
+            is_spare,
+            tap: Tap::default(),
+            seat: seat.clone(),
+        };
         let (connection, turns) =
             (converse(stream, caller, acceptor.clone(), router.clone(), shortcuts.clone()), turns.clone());
         let evicted = poll_fn(move |cx| eviction.check(cx).map_or(Poll::Ready(()), |()| Poll::Pending));
@@ -255,6 +272,8 @@ async fn converse(
         }
         None => Either::Left(Roaming::new(stream)),
     };
+    let stream = Tapped::new(stream, Role::Server);
+    caller.tap = stream.tap();
     // A WebSocket outlives this task.
     let mut stream = TimeoutWriter::new(Evictable(stream, caller.seat.eviction.clone()));
     stream.set_timeout(Some(WRITE_TIMEOUT));

@@ -10,8 +10,9 @@ use axum::extract::ws::{Message, WebSocket};
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::future::OptionFuture;
-use futures_util::stream::{FuturesUnordered, SplitSink, SplitStream};
+use futures_util::stream::{SplitSink, SplitStream};
 use loft_access::{Denied, Pass};
+use loft_link::{Tap, when_woken};
 use loft_server::CopyId;
 use loft_wire::{ErrorKind, Hello, ToCopy, WireError};
 use tokio::sync::oneshot;
@@ -20,7 +21,7 @@ use crate::access::Bar;
 use crate::http::Caller;
 use crate::inbox::{CopyLink, Input};
 use crate::listing::next_nodes;
-use crate::outbox::{Drain, outbox};
+use crate::outbox::{Drain, Queued, outbox};
 use crate::process::Node;
 use crate::socket::{self, Reader, Refusal};
 
@@ -58,7 +59,7 @@ pub async fn converse(node: &Node, caller: &Caller, guest: Guest, hello: Hello, 
     let (abort, aborted) = oneshot::channel();
     let bar = Bar::new(node, hello.writers.clone());
     let is_second = AtomicBool::new(hello.purpose == loft_wire::Dialled::Second);
-    let (hello, link) = (Box::new(hello), CopyLink { outbox, abort });
+    let (hello, link) = (Box::new(hello), CopyLink { outbox, abort, tap: caller.tap.clone() });
     let bundles = matches!(guest, Guest::Copy { bundles: true, .. });
     let (input, pass, who) = match guest {
         Guest::Copy { pass, .. } => {
@@ -79,7 +80,7 @@ pub async fn converse(node: &Node, caller: &Caller, guest: Guest, hello: Hello, 
         }
     };
     let outcome = tokio::select! {
-        outcome = when_woken(write(node, pass.is_some(), bundles, &is_second, &mut sink, drain)) => outcome,
+        outcome = when_woken(write(node, pass.is_some(), bundles, &is_second, &mut sink, drain, &caller.tap)) => outcome,
         outcome = when_woken(read(node, copy, pass.as_ref(), bar, &is_second, &mut reader)) => outcome,
         error = when_woken(ending) => Err(error),
     };
@@ -95,11 +96,6 @@ pub async fn converse(node: &Node, caller: &Caller, guest: Guest, hello: Hello, 
             }
         }
     }
-}
-
-/// Polls a future only when it is woken, and not whenever its task is, which is for every packet.
-async fn when_woken<T>(future: impl Future<Output = T>) -> T {
-    FuturesUnordered::from_iter([future]).next().await.expect("there is one")
 }
 
 async fn greet(
@@ -133,6 +129,16 @@ async fn read(
     Ok(())
 }
 
+/// What a connection is to be sent next.
+enum Next {
+    News(ToCopy),
+    /// None once the engine has closed it.
+    Frames(Option<Queued<Vec<Bytes>>>),
+}
+
+// The engine writes no more by itself than a copy takes in one piece.
+const _: () = assert!(Tap::MAX_BYTES <= loft_wire::PIECE_BYTES);
+
 /// All that is queued goes out in one write, so a busy node makes fewer and larger ones.
 async fn write(
     node: &Node,
@@ -141,25 +147,27 @@ async fn write(
     is_second: &AtomicBool,
     sink: &mut SplitSink<WebSocket, Message>,
     mut drain: Drain<Vec<Bytes>>,
+    tap: &Tap,
 ) -> Result<()> {
     let mut listing = node.listing.subscribe();
     listing.mark_changed();
     let (mut level, mut told) = (node.register.watch_level(), None);
     let mut forbidding = std::pin::pin!(futures_util::FutureExt::fuse(node.gate.forbids_stored_copies()));
     loop {
-        tokio::select! {
-            // A copy must hear of the other nodes before this one sends it away.
-            biased;
-            nodes = next_nodes(&mut listing), if is_copy => {
-                socket::feed(sink, loft_wire::encode(&ToCopy::Nodes(nodes))).await?;
+        let next = async {
+            tokio::select! {
+                // A copy must hear of the other nodes before this one sends it away.
+                biased;
+                nodes = next_nodes(&mut listing), if is_copy => Next::News(ToCopy::Nodes(nodes)),
+                level = crate::level::above(&mut level, told), if is_copy => Next::News(ToCopy::Level(*told.insert(level))),
+                () = &mut forbidding, if is_copy => Next::News(ToCopy::KeepNothing),
+                queued = drain.recv() => Next::Frames(queued),
             }
-            level = crate::level::above(&mut level, told), if is_copy => {
-                told = Some(level);
-                socket::feed(sink, loft_wire::encode(&ToCopy::Level(level))).await?;
-            }
-            () = &mut forbidding, if is_copy => socket::feed(sink, loft_wire::encode(&ToCopy::KeepNothing)).await?,
-            queued = drain.recv() => {
-                let Some(mut queued) = queued else { return Ok(()) };
+        };
+        match if bundles { next.await } else { tap.lend_during(next).await } {
+            Next::News(news) => socket::feed(sink, loft_wire::encode(&news)).await?,
+            Next::Frames(None) => return Ok(()),
+            Next::Frames(Some(mut queued)) => {
                 let mut frames = std::mem::take(&mut queued.item);
                 if bundles {
                     let waiting = (0..drain.len()).map_while(|_| drain.try_recv().ok());

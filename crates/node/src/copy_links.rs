@@ -34,9 +34,12 @@ impl CopyLinks {
         self.closing.push(copy);
     }
 
-    /// Hands the frames to the connections, and cuts off those that are too far behind.
+    /// Writes the frames or hands them to the connections, and cuts off those that are too far behind.
     pub fn flush(&mut self, mut cut_off: impl FnMut(CopyId)) {
         for (copy, frames) in self.frames.drain() {
+            if self.links.get(&copy).is_some_and(|link| link.tap.write(&frames)) {
+                continue;
+            }
             let size_bytes = frames.iter().map(Bytes::len).sum();
             if self.links.get_mut(&copy).is_some_and(|link| !link.outbox.push(frames, size_bytes))
                 && let Some(link) = self.links.remove(&copy)

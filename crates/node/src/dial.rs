@@ -13,10 +13,11 @@ use anyhow::{Context, Result, bail};
 use futures_util::future::OptionFuture;
 use futures_util::stream::{SplitSink, SplitStream};
 use futures_util::{SinkExt, StreamExt};
-use loft_link::{Socket, UdpPort};
+use loft_link::{Socket, Tap, UdpPort};
 use loft_server::{Channel, PeerMessage, Roster};
 use loft_wire::{Decoder, MAX_HELLO_BYTES, ToCopy};
 use tokio::runtime::Handle;
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_tungstenite::tungstenite::Message;
@@ -45,6 +46,10 @@ struct PeerLinks {
     express: Express,
     small: Outbox<PeerMessage>,
     large: Outbox<PeerMessage>,
+    /// That of the small messages' connection.
+    tap: watch::Receiver<Tap>,
+    /// The small messages of this poll, which go out in one write.
+    unsent: Vec<PeerMessage>,
     _tasks: JoinSet<()>,
     used: Instant,
 }
@@ -63,16 +68,20 @@ impl Links {
     fn to(&mut self, to: usize) -> &mut PeerLinks {
         self.peers.entry(to).or_insert_with(|| {
             let (mut tasks, express) = (JoinSet::new(), Express::default());
-            let mut start = |traffic, limit_bytes, runtime| {
+            let (tapping, tap) = watch::channel(Tap::default());
+            let mut start = |traffic, limit_bytes, runtime, tapping| {
                 let (outbox, drain) = outbox(limit_bytes);
-                tasks.spawn_on(keep_up(self.node.clone(), to, traffic, drain, express.clone()), runtime);
+                tasks.spawn_on(
+                    keep_up(self.node.clone(), to, traffic, drain, express.clone(), tapping),
+                    runtime,
+                );
                 outbox
             };
             let (small, large) = (
-                start(Traffic::Small, SMALL_OUTBOX_BYTES, &self.node.engine_thread.runtime),
-                start(Traffic::Large, LARGE_OUTBOX_BYTES, &self.pool),
+                start(Traffic::Small, SMALL_OUTBOX_BYTES, &self.node.engine_thread.runtime, tapping),
+                start(Traffic::Large, LARGE_OUTBOX_BYTES, &self.pool, watch::Sender::default()),
             );
-            PeerLinks { express, small, large, _tasks: tasks, used: Instant::now() }
+            PeerLinks { express, small, large, tap, unsent: Vec::new(), _tasks: tasks, used: Instant::now() }
         })
     }
 
@@ -80,11 +89,24 @@ impl Links {
     pub fn send(&mut self, to: usize, message: PeerMessage) {
         let links = self.to(to);
         links.used = Instant::now();
-        let size_bytes = message.size_bytes();
         if message.channel() == Channel::Large {
+            let size_bytes = message.size_bytes();
             links.large.push(message, size_bytes);
         } else if !(message.channel().is_quic() && links.express.send(&message)) {
-            links.small.push(message, size_bytes);
+            links.unsent.push(message);
+        }
+    }
+
+    /// Call it after a poll's messages.
+    pub fn flush(&mut self) {
+        for PeerLinks { small, tap, unsent, .. } in self.peers.values_mut().filter(|it| !it.unsent.is_empty())
+        {
+            let is_written = unsent.iter().map(PeerMessage::size_bytes).sum::<usize>() <= Tap::MAX_BYTES
+                && tap.borrow().write(&Vec::from_iter(unsent.iter().flat_map(loft_wire::encode)));
+            for message in unsent.drain(..).filter(|_| !is_written) {
+                let size_bytes = message.size_bytes();
+                small.push(message, size_bytes);
+            }
         }
     }
 
@@ -100,12 +122,13 @@ async fn keep_up(
     traffic: Traffic,
     mut drain: Drain<PeerMessage>,
     express: Express,
+    tapping: watch::Sender<Tap>,
 ) {
     let peer = node.listing().server(to);
     let mut logged = String::new();
     loop {
         let attempt = async {
-            let link = connect(&node, to, traffic).await?;
+            let link = connect(&node, to, traffic, &tapping).await?;
             if traffic == Traffic::Small {
                 tracing::info!("connected to {}", peer.name);
                 logged.clear();
@@ -117,7 +140,7 @@ async fn keep_up(
         let Err(error) = match while_down(traffic, &mut drain, attempt).await {
             Ok((sink, source, udp)) => tokio::select! {
                 Some(never) = OptionFuture::from(udp.as_ref().map(|(port, reached)| express.keep_up(&node, port, to, *reached))) => match never {},
-                ended = write(sink, traffic, &mut drain) => ended,
+                ended = write(sink, traffic, &mut drain, &tapping) => ended,
                 ended = hear_beats(source) => ended,
             },
             Err(error) => {
@@ -149,6 +172,7 @@ async fn connect(
     node: &Node,
     to: usize,
     traffic: Traffic,
+    tapping: &watch::Sender<Tap>,
 ) -> Result<(SplitSink<Socket, Message>, SplitStream<Socket>, Option<(Arc<UdpPort>, SocketAddr)>)> {
     let address = &node.listing().server(to).address;
     let config = loft_link::frames_up_to(MAX_HELLO_BYTES);
@@ -158,6 +182,7 @@ async fn connect(
     let wants_udp = traffic == Traffic::Small && node.listing().server(to).site != node.own().site;
     let port = wants_udp.then(|| crate::express::port_from(node, own.ip())).flatten();
     let number = port.as_ref().map(|port| port.number()).transpose()?;
+    tapping.send_replace(socket.get_ref().tap());
     let (mut sink, mut source) = socket.split();
     sink.send(PeerHello::encode(node, to, traffic, number).into()).await?;
     hear_beat(&mut source).await?;
@@ -186,9 +211,11 @@ async fn write(
     mut sink: SplitSink<Socket, Message>,
     traffic: Traffic,
     drain: &mut Drain<PeerMessage>,
+    tapping: &watch::Sender<Tap>,
 ) -> Result<Infallible> {
+    let tap = tapping.borrow().clone();
     loop {
-        let Some(queued) = drain.recv().await else { return std::future::pending().await };
+        let Some(queued) = tap.lend_during(drain.recv()).await else { return std::future::pending().await };
         let frames = match traffic {
             Traffic::Small => loft_wire::encode(&queued.item),
             Traffic::Large => tokio::task::block_in_place(|| loft_wire::encode(&queued.item)),

@@ -197,6 +197,7 @@ impl Engine {
                 Action::Notice(notice) => tracing::info!(incident = incident(&notice), "{notice}"),
             }
         }
+        peers.flush();
         self.node.past.shown.add(shown);
         self.changes.publish(&self.server, &self.node.register);
         for (lane, visit) in self.visits.drain(..) {

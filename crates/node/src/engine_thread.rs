@@ -64,7 +64,7 @@ impl EngineThread {
             let stay = async move {
                 tokio::select! {
                     biased;
-                    place = next_place => Err((connection, place)),
+                    place = loft_link::when_woken(next_place) => Err((connection, place)),
                     outcome = &mut connection => Ok(outcome),
                 }
             };

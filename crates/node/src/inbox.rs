@@ -71,6 +71,7 @@ pub struct CopyLink {
     pub outbox: Outbox<Vec<Bytes>>,
     /// Closes it at once.
     pub abort: oneshot::Sender<()>,
+    pub tap: loft_link::Tap,
 }
 
 pub struct Arrival {

@@ -161,7 +161,11 @@ impl Host for Server {
             let copy = node.next_copy.fetch_add(1, Ordering::Relaxed);
             let (outbox, drain) = outbox(OUTBOX_BYTES);
             let (abort, _) = oneshot::channel();
-            node.send(Input::Hello(copy, Box::new(hello), CopyLink { outbox, abort }));
+            node.send(Input::Hello(
+                copy,
+                Box::new(hello),
+                CopyLink { outbox, abort, tap: Default::default() },
+            ));
             let (frames, decoder) = Default::default();
             Ok(Box::new(Connection { node, copy, drain, frames, decoder }) as Box<dyn Link>)
         })

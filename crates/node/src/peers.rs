@@ -12,6 +12,7 @@ use axum::extract::ws::{Message, WebSocket};
 use bytes::Bytes;
 use futures_util::stream::SplitSink;
 use futures_util::{SinkExt, Stream, StreamExt};
+use loft_link::when_woken;
 use loft_roster::MAX_SEATS;
 use loft_server::{Channel, PeerMessage};
 use loft_wire::ErrorKind;
@@ -128,9 +129,9 @@ pub async fn serve(node: Arc<Node>, caller: Caller, layout: String, mut socket: 
     let outcome = tokio::select! {
         // The peer calls by UDP as soon as it has had a beat.
         biased;
-        never = crate::express::expect(&node, &caller, hello.udp_port) => match never {},
-        outcome = beat(&node, sink) => outcome,
-        _ = redialled.changed() => Ok(()),
+        never = when_woken(crate::express::expect(&node, &caller, hello.udp_port)) => match never {},
+        outcome = when_woken(beat(&node, sink)) => outcome,
+        _ = when_woken(redialled.changed()) => Ok(()),
         outcome = read(&node, &hello, reader) => outcome,
     };
     socket::log_end(&hello.sender.name, &outcome);
