@@ -61,6 +61,8 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [One thread for an edit](one-thread-for-an-edit.md)
 - [One beat for a crowded machine](one-beat.md)
 - [What stands above the wire](what-stands-above-the-wire.md)
+- [What a packet costs](what-a-packet-costs.md)
+- [Solving while behind](solving-while-behind.md)
 - [Small edits behind large ones](small-edits-behind-large-ones.md)
 - [What large edits still cost](what-large-edits-still-cost.md)
 - [A share for bulk](a-share-for-bulk.md)
