@@ -73,3 +73,14 @@ Another model that wrote none of them read those from `81a2b130` to `da877997`, 
 
 Four silent differences were only in manual pages, and are now known issues with no test: a flange that a stretch takes from its valve, pipes that are restored under newer rows, a branch's choice of source, and a `move` after a `sync` without a site.
 `an-old-fitting-is-restored-at-the-other-end.py` is still among the open scripts, though its known issue has gone. It reverses the pipe by a `set`, which is no mirror and toggles no `turned_round`.
+
+It then read up to `073673e0`:
+
+| change | verdict |
+|---|---|
+| "Nothing was overdue" is checked before the trial without a site | The old one was wrong, since that trial takes a laptop offline. But in those runs, 30% of the calm ones, nothing later is checked for it. Excusing only the laptop's edits would be stricter |
+| `together.rs` shares its work, with copied pastes, whole deletions and drags | The same assertions on wider work. Its seeds now draw other edits |
+| The release without a dead site; a bound that is removed by its id | Stricter |
+| The hand's benchmark finds its marker by a fifth of its area, and not a third | No test, but its figures may not compare with earlier ones |
+
+The `move` after a `sync` without a site now has its test.
