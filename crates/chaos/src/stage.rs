@@ -90,7 +90,7 @@ impl Stage {
         let outcome = if let (_, Some(0), _)
         | ("backup", Some(3), _)
         | ("status", Some(3 | 4), _)
-        | (_, Some(3), true) = (words[0], status?.code(), is_without)
+        | ("export" | "release", Some(3), true) = (words[0], status?.code(), is_without)
         {
             Ok(fs::read_to_string(&output)?)
         } else {

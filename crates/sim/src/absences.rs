@@ -23,6 +23,8 @@ pub struct Absences {
     errand: Option<Errand>,
     released: usize,
     pub answers: Vec<Answer>,
+    /// The edits of the laptop that is taken offline while a site is away.
+    pub made_offline: Vec<usize>,
 }
 
 struct Errand {
@@ -87,9 +89,15 @@ impl World<'_> {
         let copies = self.running_copies();
         let laptop = self.dice.of(Topic::Absences).choose(&copies).copied();
         laptop.into_iter().try_for_each(|copy| self.set_online(copy, false))?;
-        for _ in 0..2 {
+        for is_offline in [true, false] {
             for _ in 0..4 {
-                self.running_copies().into_iter().try_for_each(|copy| self.edit_at_random(copy))?;
+                for copy in self.running_copies() {
+                    let first = self.history.edits.len();
+                    self.edit_at_random(copy)?;
+                    if is_offline && laptop == Some(copy) {
+                        self.absences.made_offline.extend(first..self.history.edits.len());
+                    }
+                }
                 let pause_us = self.dice.of(Topic::Absences).scale(10 * MS..=2 * SECOND);
                 self.run_for(pause_us)?;
             }

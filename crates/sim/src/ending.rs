@@ -54,10 +54,7 @@ impl World<'_> {
             self.check_progress_under_lasting_faults()?;
             self.wait_until(Check::Liveness, Self::why_not_at_rest)?;
         }
-        let has_absence = self.now_us() >= self.upgrade_us && self.dice.of(Topic::Absences).percent(30);
-        if has_absence {
-            // That takes a laptop offline, which ends the calm.
-            self.check_nothing_overdue()?;
+        if self.now_us() >= self.upgrade_us && self.dice.of(Topic::Absences).percent(30) {
             self.check_a_release_without_a_site()?;
         }
         self.wait_until(Check::Liveness, Self::why_not_whole)?;
@@ -67,18 +64,7 @@ impl World<'_> {
             world.why_not_at_rest().or_else(|| world.why_unsaved()).or_else(|| world.why_reading())
         })?;
         note!(self, Story, "AT REST");
-        if !has_absence {
-            self.check_nothing_overdue()?;
-        }
         self.check_result()
-    }
-
-    fn check_nothing_overdue(&mut self) -> Checked {
-        if !self.scenario.is_calm() || !self.history.forkers.is_empty() {
-            return Ok(());
-        }
-        self.tally.check("without faults, nothing was overdue");
-        oracle::nothing_overdue(&self.history, &self.scenario.server)
     }
 
     /// Ends every fault in a machine. In half of all runs wrong clocks stay wrong.
@@ -300,6 +286,10 @@ impl World<'_> {
             false => Some(self.history.rebuild(&self.history.everything())),
         };
         let (expected, history) = (expected.expect("this lane has a layout"), &self.history);
+        if self.scenario.is_calm() && history.forkers.is_empty() {
+            self.tally.check("without faults, nothing was overdue");
+            oracle::nothing_overdue(history, &self.scenario.server, &self.absences.made_offline)?;
+        }
         durability::nothing_lost(history, &history.contents(&status.visible))?;
         durability::folders_delivered(history)?;
         forks::all_kept(history, &expected, &mut self.tally)?;

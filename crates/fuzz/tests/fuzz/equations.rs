@@ -90,7 +90,7 @@ fn equations() {
         assert!(theirs.digest() == mine.digest(), "another copy must agree");
         let shown = mine.constraint("c").unwrap();
         // A bound adds the attribute that it reads, which an export has on its shape.
-        let added = shown.terms().skip(1).filter(|it| base.get(&it.name()).is_none() && it.is_source());
+        let added = shown.terms().skip(1).filter(|it| it.field().name().starts_with("wanted_"));
         let writes = added.map(|it| Request::Set { values: vec![(it.name(), it.value())] });
         let export = Request::Batch(writes.chain([define(shown.eq(), shown.adjust())]).collect());
         let again = base.clone().author(writer, 2, &export);

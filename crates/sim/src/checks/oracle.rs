@@ -141,8 +141,8 @@ pub fn is_one_belated(history: &History, edits: &[Edit]) -> bool {
 
 /// An overdue edit may cost a replay, so none may be so without a cause. In a calm run, the only one is a cut that a `sync`
 /// asked for while the edit was on its way. A window of a few hundred bytes can also choke the links, and keep an edit
-/// from its batch for longer than the grace period.
-pub fn nothing_overdue(history: &History, config: &Config) -> Checked {
+/// from its batch for longer than the grace period. Some edits are made `offline` on purpose.
+pub fn nothing_overdue(history: &History, config: &Config, offline: &[usize]) -> Checked {
     let (hurried, asked) = (history.hurried_us.len(), history.syncs_sent);
     ensure!(hurried <= asked, Check::Settlement, "{hurried} cuts were hurried for {asked} syncs");
     let is_an_edits = |&time_us: &u64| history.saved.ones().any(|it| history.edits[it].edit.time == time_us);
@@ -159,7 +159,9 @@ pub fn nothing_overdue(history: &History, config: &Config) -> Checked {
         let passing_us = bounds_us.clone().find(|&bound_us| history.edits[edit].edit.time <= bound_us);
         passing_us.is_some_and(|bound_us| history.hurried_us.contains(&bound_us))
     };
-    let mut excused = Edits::from_iter(missed_their_cut(history).ones().filter(was_hurried));
+    let mut excused = Edits::from_iter(
+        missed_their_cut(history).ones().filter(|it| was_hurried(it) || offline.contains(it)),
+    );
     let is_choked = |&(&edit, &batched_us): &(&usize, &u64)| {
         config.window_bytes <= TINY_WINDOW_BYTES
             && batched_us > history.edits[edit].edit.time + config.grace_us
