@@ -141,7 +141,7 @@ pub fn is_one_belated(history: &History, edits: &[Edit]) -> bool {
 
 /// An overdue edit may cost a replay, so none may be so without a cause. In a calm run, the only one is a cut that a `sync`
 /// asked for while the edit was on its way. A window of a few hundred bytes can also choke the links, and keep an edit
-/// from its batch for longer than the grace period. Some edits are made `offline` on purpose.
+/// from its batch for longer than the grace period. The few that are made `offline` on purpose can miss their step of a long cut.
 pub fn nothing_overdue(history: &History, config: &Config, offline: &[usize]) -> Checked {
     let (hurried, asked) = (history.hurried_us.len(), history.syncs_sent);
     ensure!(hurried <= asked, Check::Settlement, "{hurried} cuts were hurried for {asked} syncs");
@@ -159,9 +159,8 @@ pub fn nothing_overdue(history: &History, config: &Config, offline: &[usize]) ->
         let passing_us = bounds_us.clone().find(|&bound_us| history.edits[edit].edit.time <= bound_us);
         passing_us.is_some_and(|bound_us| history.hurried_us.contains(&bound_us))
     };
-    let mut excused = Edits::from_iter(
-        missed_their_cut(history).ones().filter(|it| was_hurried(it) || offline.contains(it)),
-    );
+    let mut excused = Edits::from_iter(missed_their_cut(history).ones().filter(was_hurried));
+    excused.extend(offline.iter().copied());
     let is_choked = |&(&edit, &batched_us): &(&usize, &u64)| {
         config.window_bytes <= TINY_WINDOW_BYTES
             && batched_us > history.edits[edit].edit.time + config.grace_us
