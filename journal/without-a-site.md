@@ -60,3 +60,6 @@ With six sites of three and a small layout, a release took 2.5 s, and papers 1.2
 
 Of the first 400 seeds, seven failed, all in the checker: it had never seen a layout in the middle of an import, and left out hidden checks.
 Packing the log then failed one seed in 200, whose limit on the index went by the size of the files. It now goes by the log as it was written, which it limits too.
+
+Seed 1405000052 found a wrong answer. Two of a site's three servers were replaced while they were cut off, took each other for the site, and answered without the other two sites, lacking what their successors had saved. A whole `sync` hears of the change from another site.
+So most of the voters must now answer too, at whatever site. That adds no message, and verdicts need them anyway. It leaves a gap: every voter that answers may have yet to learn that the change was committed. Waiting for a ruling made after the question would close it, at a round of consensus for each answer. Not built.

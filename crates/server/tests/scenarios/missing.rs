@@ -91,6 +91,24 @@ fn a_site_with_missing_servers_does_not_claim_to_show_all_that_it_has_saved() {
 }
 
 #[test]
+fn servers_that_were_replaced_while_cut_off_give_no_answer_without_the_site_that_knows() {
+    let (mut cluster, side) = (Cluster::new(3, 3), [4, 5, 7, 8]);
+    cluster.raise();
+    cluster.run(5 * SECOND);
+    cluster.isolate(&side);
+    cluster.part(&side, &[9, 10]);
+    cluster.run(10 * SECOND);
+    give_up(&mut cluster);
+    let author = cluster.open(6);
+    cluster.save(author, create("A", 1));
+    let mut quest = cluster.parts(7).0.seek_without(&["0".into()]).unwrap();
+    for _ in 0..100 {
+        cluster.run(SECOND / 10);
+        assert!(cluster.parts(7).0.pursue(&mut quest).is_none(), "an answer lacks a saved edit");
+    }
+}
+
+#[test]
 fn a_sync_waits_for_an_edit_that_never_left_the_two() {
     let mut cluster = rebuilt();
     let readers = [0, 6, 9].map(|server| cluster.open(server));
