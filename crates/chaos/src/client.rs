@@ -3,10 +3,12 @@
 use std::io::{BufRead, BufReader, Write};
 use std::process::{Child, ChildStdin, Command, ExitStatus, Stdio};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use serde_json::Value;
+
+use crate::patience::Deadline;
 
 /// A running client. Dropping it kills the process with SIGKILL.
 pub struct Client {
@@ -63,20 +65,30 @@ impl Client {
     /// Sends a request, which must have an `id`, and returns its first answer.
     pub fn ask(&mut self, request: &Value) -> Result<Value> {
         self.send(&request.to_string())?;
-        self.wait_for(|event| event["id"] == request["id"])
+        let deadline = if request["op"] == "sync" { Deadline::past_cuts } else { Deadline::firm };
+        self.wait_by(deadline(self.patience), |event| event["id"] == request["id"])
             .with_context(|| format!("waiting for an answer to {} {}", request["op"], request["id"]))
     }
 
     /// Claims the oldest unclaimed line that is `wanted`, waiting for one if need be.
     pub fn wait_for(&mut self, wanted: impl Fn(&Value) -> bool) -> Result<Value> {
+        self.wait_by(Deadline::firm(self.patience), wanted)
+    }
+
+    /// The same for a verdict, which a cut can hold up.
+    pub fn wait_for_verdict(&mut self, wanted: impl Fn(&Value) -> bool) -> Result<Value> {
+        self.wait_by(Deadline::past_cuts(self.patience), |line| line["event"] == "verdict" && wanted(line))
+    }
+
+    fn wait_by(&mut self, deadline: Deadline, wanted: impl Fn(&Value) -> bool) -> Result<Value> {
         if let Some(index) = self.unclaimed.iter().position(&wanted) {
             return Ok(self.unclaimed.remove(index));
         }
-        let deadline = Instant::now() + self.patience;
         loop {
-            match self.output.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
+            match self.output.recv_timeout(deadline.left()) {
                 Ok(event) if wanted(&event) => return Ok(event),
                 Ok(event) => self.unclaimed.push(event),
+                Err(RecvTimeoutError::Timeout) if !deadline.left().is_zero() => {}
                 Err(RecvTimeoutError::Timeout) => bail!("nothing came in {:?}", self.patience),
                 Err(RecvTimeoutError::Disconnected) => bail!("the client ended ({})", self.process.wait()?),
             }

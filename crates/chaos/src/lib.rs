@@ -19,6 +19,7 @@ mod inject;
 mod judge;
 mod load;
 mod local;
+mod patience;
 mod roster;
 mod session;
 mod stage;

@@ -7,13 +7,14 @@ use std::process::Command;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use serde_json::Value;
 
 use crate::history::{Event, Recorder, Run};
 use crate::http::Http;
+use crate::patience::Deadline;
 use crate::session::Seat;
 use crate::workload::Names;
 
@@ -106,11 +107,11 @@ pub fn insist<T>(
     patience: Duration,
     mut attempt: impl FnMut() -> Result<std::result::Result<T, String>>,
 ) -> Result<T> {
-    let deadline = Instant::now() + patience;
+    let deadline = Deadline::past_cuts(patience);
     loop {
         match attempt()? {
             Ok(value) => return Ok(value),
-            Err(cause) if Instant::now() > deadline => bail!("after {patience:?}: {}", cause.trim()),
+            Err(cause) if deadline.left().is_zero() => bail!("after {patience:?}: {}", cause.trim()),
             Err(_) => sleep(RETRY_PAUSE),
         }
     }

@@ -6,6 +6,8 @@ use serde_json::Value;
 
 use super::Injector;
 use super::lasting::servers;
+use crate::patience::prolonging;
+use crate::roster::Node;
 use crate::session::{Seat, Session};
 use crate::trial::in_parallel;
 use crate::workload::Action;
@@ -29,11 +31,11 @@ impl Injector<'_> {
         };
         let missing = WIDE_BATCHES.saturating_sub(streams(&ahead[0].name).iter().map(lead).sum());
         let each = missing.div_ceil(ahead.len() as u64);
-        in_parallel(ahead.iter().filter(|_| each > 0), |server| {
+        let save_at = |server: &&Node| {
             let seat = Seat { only_server: Some(server.name.clone()), ..Seat::at(site) };
             let mut session = Session::open(self.stage, &seat)?;
             (0..each).try_for_each(|_| session.save(Action::Mark).map(drop))
-        })
-        .map(drop)
+        };
+        prolonging(|| in_parallel(ahead.iter().filter(|_| each > 0), save_at)).map(drop)
     }
 }
