@@ -84,3 +84,11 @@ It then read up to `073673e0`:
 | The hand's benchmark finds its marker by a fifth of its area, and not a third | No test, but its figures may not compare with earlier ones |
 
 The `move` after a `sync` without a site now has its test.
+
+## Three more changes to tests
+
+| test | cause | change |
+|---|---|---|
+| Nothing is overdue in a calm run | The new trial of an absent site takes a laptop offline, in calm runs too | First the check was moved before the trial, which a reader found too wide. Then only edits that missed their cut were excused, and the seeds still failed: these are in their cut, and miss a step of it. It now excuses that laptop's edits whose batch came after the grace period. It still compares totals |
+| A partition heals by a patch | Under load the test's own 1,200 saves kept the cut open for 53 and 61 s, against a patience of 60. The heal then took 25 s more, with the audit's thread starved | That time is not charged to a `sync` with no timeout. A reader had verdicts, commands and timed syncs made firm again |
+| Ripples are as large as stated | It compared the solver's estimate, which under small thresholds became 51 for 62 | It counts the values that changed, exactly. The estimate must be exact with the shipped thresholds, and within a quarter with the small ones. No second reader saw this one |

@@ -65,7 +65,8 @@ impl Client {
     /// Sends a request, which must have an `id`, and returns its first answer.
     pub fn ask(&mut self, request: &Value) -> Result<Value> {
         self.send(&request.to_string())?;
-        let deadline = if request["op"] == "sync" { Deadline::past_cuts } else { Deadline::firm };
+        let waits_for_heal = request["op"] == "sync" && request["timeout_ms"].is_null();
+        let deadline = if waits_for_heal { Deadline::past_cuts } else { Deadline::firm };
         self.wait_by(deadline(self.patience), |event| event["id"] == request["id"])
             .with_context(|| format!("waiting for an answer to {} {}", request["op"], request["id"]))
     }
@@ -73,11 +74,6 @@ impl Client {
     /// Claims the oldest unclaimed line that is `wanted`, waiting for one if need be.
     pub fn wait_for(&mut self, wanted: impl Fn(&Value) -> bool) -> Result<Value> {
         self.wait_by(Deadline::firm(self.patience), wanted)
-    }
-
-    /// The same for a verdict, which a cut can hold up.
-    pub fn wait_for_verdict(&mut self, wanted: impl Fn(&Value) -> bool) -> Result<Value> {
-        self.wait_by(Deadline::past_cuts(self.patience), |line| line["event"] == "verdict" && wanted(line))
     }
 
     fn wait_by(&mut self, deadline: Deadline, wanted: impl Fn(&Value) -> bool) -> Result<Value> {

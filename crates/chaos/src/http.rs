@@ -12,8 +12,9 @@ use reqwest::{Certificate, Client};
 use serde_json::Value;
 use tokio::runtime::{Builder, Runtime};
 
+use crate::patience::Deadline;
 use crate::roster::{Node, Roster};
-use crate::stage::insist;
+use crate::stage::insist_by;
 
 /// The statuses with which a node says that the request may be repeated.
 const REPEAT_STATUSES: [u16; 4] = [429, 502, 503, 504];
@@ -109,11 +110,16 @@ impl Http {
 
     /// Calls one node until it answers.
     pub fn at(&self, node: &Node, call: &Call) -> Result<Answer> {
-        insist(self.patience, || Ok(self.try_at(node, call)))
+        self.repeat(call, || Ok(self.try_at(node, call)))
     }
 
     /// Calls one node after another until one answers.
     pub fn anywhere(&self, call: &Call, rng: &mut impl Rng) -> Result<Answer> {
-        insist(self.patience, || Ok(self.try_at(&self.any_node(rng)?, call)))
+        self.repeat(call, || Ok(self.try_at(&self.any_node(rng)?, call)))
+    }
+
+    fn repeat(&self, call: &Call, attempt: impl FnMut() -> Result<Result<Answer, String>>) -> Result<Answer> {
+        let deadline = if call.route.contains("sync=true") { Deadline::past_cuts } else { Deadline::firm };
+        insist_by(deadline, self.patience, attempt)
     }
 }

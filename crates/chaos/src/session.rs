@@ -85,7 +85,7 @@ impl<'a> Session<'a> {
     pub fn have_judged(&mut self) -> Result<()> {
         self.save(Action::Lock)?;
         let id = self.stage.names.lock((self.run, self.edits));
-        let verdict = self.client.wait_for_verdict(|line| line["constraint"] == id);
+        let verdict = self.client.wait_for(|line| line["event"] == "verdict" && line["constraint"] == id);
         verdict.map(drop).with_context(|| format!("run {} had no verdict", self.run))
     }
 

@@ -105,9 +105,18 @@ impl Stage {
 /// Repeats an attempt for as long as it gives a cause to wait, and fails with the last cause once out of patience.
 pub fn insist<T>(
     patience: Duration,
+    attempt: impl FnMut() -> Result<std::result::Result<T, String>>,
+) -> Result<T> {
+    insist_by(Deadline::firm, patience, attempt)
+}
+
+/// The same, with either kind of deadline.
+pub fn insist_by<T>(
+    deadline: fn(Duration) -> Deadline,
+    patience: Duration,
     mut attempt: impl FnMut() -> Result<std::result::Result<T, String>>,
 ) -> Result<T> {
-    let deadline = Deadline::past_cuts(patience);
+    let deadline = deadline(patience);
     loop {
         match attempt()? {
             Ok(value) => return Ok(value),

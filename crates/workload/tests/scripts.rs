@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use loft_authoring::Authoring;
-use loft_layout::{Layout, Request, Value, Writer};
+use loft_layout::{Layout, Request, Tuning, Value, Writer};
 use loft_workload::script::{Options, Script};
 use loft_workload::ship::Ship;
 use serde_json::Value as Json;
@@ -58,7 +58,16 @@ fn an_import_moves_nothing_and_ripples_are_as_large_as_stated() {
         for ripple in ship.ripples() {
             let Some(Value::Number(home)) = layout.get(&ripple.handle) else { panic!("{ripple:?}") };
             let drag = Request::Set { values: vec![(ripple.handle.clone(), Value::Number(home + 7000))] };
-            assert_eq!(layout.author(writer(), 1, &drag).unwrap().changed, ripple.attributes, "{ripple:?}");
+            let values = |layout: &Layout| {
+                Vec::from_iter(layout.shapes().flat_map(|it| it.attributes()).map(|it| it.value()))
+            };
+            let before = values(&layout);
+            let estimate = layout.author(writer(), 1, &drag).unwrap().changed;
+            let changed = before.iter().zip(values(&layout)).filter(|(old, new)| *old != new).count();
+            assert_eq!(changed, ripple.attributes, "{ripple:?}");
+            // With small thresholds, the solver counts even a few lines by their average.
+            let slack = if Tuning::current() == Tuning::SMALL { changed / 4 } else { 0 };
+            assert!(estimate.abs_diff(changed) <= slack, "{estimate} for {ripple:?}");
         }
     }
 }

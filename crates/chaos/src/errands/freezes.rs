@@ -74,7 +74,7 @@ impl Errands<'_> {
             anyhow::Ok(())
         };
         edit(owner, json!({"op": "freeze", "freeze": name, "shapes": [a, b]}))?;
-        let verdict = owner.wait_for_verdict(|line| line["freeze"] == name)?;
+        let verdict = owner.wait_for(|line| line["event"] == "verdict" && line["freeze"] == name)?;
         ensure!(verdict["accepted"] == true, "a freeze with no rival got {verdict}");
 
         edit(laptop, json!({"op": "move", "shapes": [outside, a], "dx": 7, "dy": 3}))?;

@@ -141,7 +141,7 @@ pub fn is_one_belated(history: &History, edits: &[Edit]) -> bool {
 
 /// An overdue edit may cost a replay, so none may be so without a cause. In a calm run, the only one is a cut that a `sync`
 /// asked for while the edit was on its way. A window of a few hundred bytes can also choke the links, and keep an edit
-/// from its batch for longer than the grace period. The few that are made `offline` on purpose can miss their step of a long cut.
+/// from its batch for longer than the grace period. So can a laptop that is taken `offline` on purpose.
 pub fn nothing_overdue(history: &History, config: &Config, offline: &[usize]) -> Checked {
     let (hurried, asked) = (history.hurried_us.len(), history.syncs_sent);
     ensure!(hurried <= asked, Check::Settlement, "{hurried} cuts were hurried for {asked} syncs");
@@ -160,12 +160,11 @@ pub fn nothing_overdue(history: &History, config: &Config, offline: &[usize]) ->
         passing_us.is_some_and(|bound_us| history.hurried_us.contains(&bound_us))
     };
     let mut excused = Edits::from_iter(missed_their_cut(history).ones().filter(was_hurried));
-    excused.extend(offline.iter().copied());
-    let is_choked = |&(&edit, &batched_us): &(&usize, &u64)| {
-        config.window_bytes <= TINY_WINDOW_BYTES
+    let was_kept_back = |&(&edit, &batched_us): &(&usize, &u64)| {
+        (config.window_bytes <= TINY_WINDOW_BYTES || offline.contains(&edit))
             && batched_us > history.edits[edit].edit.time + config.grace_us
     };
-    excused.extend(history.batched_us.iter().filter(is_choked).map(|it| *it.0));
+    excused.extend(history.batched_us.iter().filter(was_kept_back).map(|it| *it.0));
     let excused = excused.count_ones(..) as u64;
     let counted: u64 = history.rulings.iter().map(|ruled| ruled.decision.overdue).sum();
     ensure!(
