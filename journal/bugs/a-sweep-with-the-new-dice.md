@@ -68,3 +68,7 @@ Another 8,000 seeds, from place 310,000, were run for the notices. Three failed 
 | 2000310155 | `Order`: a copy opened apart without four of its own saved edits |
 | 2300310520 | `Order`: a running copy no longer showed two of its own saved edits |
 | 2200310455 | `Liveness`: a copy was not synced a minute after the last fault. It is [the hold](#a-hold-that-does-not-end) |
+
+## Notices that stayed
+
+Of 6,000 seeds from place 900,000, at `cbd3fa48`, one failed. In 2405900080, a run with forks, `Inbox` found that a copy still showed six notices at rest. The seed passes at `79223ee4`, where the run differs. It is not traced, and has no scenario.
