@@ -157,6 +157,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Open ends, by the present state](open-ends-by-the-present-state.md)
 - [A seat is one distance](a-seat-is-one-distance.md)
 - [Recording the order along a pipe](recording-the-order.md)
+- [Fittings that touch](fittings-that-touch.md)
 - [What the shop makes](what-the-shop-makes.md)
 - [One query for every interface](one-query.md)
 - [A release while edits flow](a-release-while-edits-flow.md)

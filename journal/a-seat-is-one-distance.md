@@ -61,7 +61,7 @@ The test makes fittings whose sizes tell their length, lets two people paste, tu
 Beyond the test's 150 seeds, 499 and 729 failed, and both were first put down to the ruler. That was wrong for 499. A tee was put on a junction during an unseen turn, and came to rest 58 mm along the main from it. The branch then ended inside the tee, off its middle, and was cut by 65 mm with no problem. That is now listed.
 In 729 a spare flange lay across a pipe's open end, with no tie. The ruler took it for one that the pipe was drawn from.
 Six more failed among the next 3,000. In 1830 two turns at once left a pipe's end deep in a valve, beside its centre line, and the pipe was cut as if the valve sat on it. In 1504, 1779, 1860 and 2700 a stub of 24 to 30 mm lay wholly inside another pipe, at just over 1 in 5. Both kinds are now listed. In 1381 the ruler made a gap on a slope 0.9996 mm, and wanted a piece for it.
-Two failed among 2,000 more, both by the ruler. In 3297 it wanted a piece longer than its pipe. In 4352, which still fails, a pipe ends 0.046 mm inside the side of a valve, and is rightly cut at the face, which the ruler does not model.
+Two failed among 2,000 more, both by the ruler. In 3297 it wanted a piece longer than its pipe. In 4352 a pipe ends 0.046 mm inside the side of a valve, and is rightly cut at the face. The ruler knew only fittings in line, and now also measures how deep such an end is.
 
 A trial then froze a branch of old piping, and the valve slid through it as before: a frozen shape cannot take a rank. A gesture that leads something past such a guest then added a broken check, which the recorded order has replaced. The same trial took back the first ranks, which had a row of their own in the activity, and so cleared a problem. They are now part of their gesture, and a take-back leaves them.
 

@@ -21,7 +21,7 @@ A model that wrote none of these changes read the tests and checkers that change
 
 Nothing was found that should be put back.
 
-Seed 4352 of `cutting_together` still fails, and the ruler is at fault. The pipe was put on the valve and leads away from its side, so it is in a joint. It ends 0.046 mm inside, and is cut by that much.
+Seed 4352 of `cutting_together` failed, and the ruler was at fault. The pipe was put on the valve and leads away from its side, so it is in a joint. It ends 0.046 mm inside, and is cut by that much.
 
 ## What was said to have no fix
 

@@ -58,6 +58,9 @@ A facing and an old offset are in the ship's axes, so a fitting that missed a mi
 It is listed, and not put right, since the count cannot say whether somebody meant it. A third case turned up while writing the test: a colleague's unseen resize restates the facing, and so undid the mirror. The count is now written with the facing and the sizes.
 Renewing an old seat would have cleared the problem by the next turn, so one that is in doubt is not renewed.
 
+A restore does see the mirror, and now puts an old fitting right: it negates the offset, and reverses the facing. The count cannot tell a mirror from half a turn, so the symbol is reflected as for a mirror.
+The catch is a fitting that differed from its pipe already when it went, which this would move. A release has the pipe as it was, so such a one comes back as released. The inbox has not. But there the fitting was at its wrong end unless somebody had moved it, so a move by hand now gives it a seat, which nothing mirrors.
+
 ## Undoing a move that renewed a seat
 
 Renewing outside the history, as a deletion does, would have stopped the undo of the import that made the fitting. So the step stays whole, and notes the first seat. If its old ties cannot come back, the rest is taken back to that seat.

@@ -100,7 +100,9 @@ A bend of 3.4° is still only 4.6 mm long at bore 50. A shop would pull it in th
 
 ## The edge of a freeze
 
-"No case is silent" above was wrong. A pipe that is welded straight to a frozen one takes half a gap from it, and a tank does not, so swapping one for the other changed a frozen cut by 1 mm with no problem. Freezing through straight joints would leave a block no place to end, and giving the whole gap to the newer pipe mends only one direction. An end whose ties are all newer than the freeze is now a `recut`. That also lists a pipe swapped for a pipe, which cuts the same. A swap that was made offline before the freeze, and arrives after it, has older ties and is not seen.
+"No case is silent" above was wrong. A pipe that is welded straight to a frozen one takes half a gap from it, and a tank does not, so swapping one for the other changed a frozen cut by 1 mm with no problem. Freezing through straight joints would leave a block no place to end, and giving the whole gap to the newer pipe mends only one direction. An end whose ties are all newer than the freeze is now a `recut`. That also lists a pipe swapped for a pipe, which cuts the same. A swap that was made offline before the freeze, and arrives after it, has older ties and was not seen.
+
+Times were the wrong question. A freeze already carries the ties that its author saw, so that it can be mended. An end that is joined to a line which none of those names is now the `recut`, with nothing new in edits or files, and a neighbour that is deleted and comes back is no longer listed. Those ties are compressed, so the pairs across the edge are read once for each freeze, and kept.
 
 ## Files that say what is off
 

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use loft_authoring::{Fit, Refitter};
 use loft_layout::{FreezeView, Id, Layout, Piece, Request, Value};
+use loft_piping::ShapePiping;
 use rustc_hash::FxHashSet;
 
 use crate::meet::{Target, meet, writable, write_missed};
@@ -81,6 +82,7 @@ impl Difference {
             (targets(&trial.layout, aims.iter().chain(&own)), targets(&trial.layout, &stays));
         stays.extend(self.make.iter().flat_map(|piece| rounded_on_return(&trial.layout, piece)));
         meet(&mut trial, &firm, &stays);
+        self.turn_with_pipes(now, &mut trial, &mut aims);
         judge(&Base { aims: &aims, kept, may_ripple: false, work_since }, now, trial)
     }
 
@@ -174,6 +176,20 @@ impl Difference {
             }
         }
         trial.make(&requests);
+    }
+
+    /// Mirrors the old fittings that come back onto pipes which have been mirrored since. They are then not meant to be as they were.
+    fn turn_with_pipes(&self, now: &Layout, trial: &mut Trial, aims: &mut Vec<Aim>) {
+        let made = self.make.iter().flat_map(|it| it.shapes()).map(|it| it.1);
+        let (mut turned, mut values) = (FxHashSet::default(), Vec::new());
+        for shape in made.filter(|it| now.shape_by(*it).is_none() && !self.unturned.contains(it)) {
+            let writes =
+                trial.layout.shape_by(shape).map(|it| it.turning_with_its_pipe()).unwrap_or_default();
+            turned.extend((!writes.is_empty()).then_some(shape));
+            values.extend(writes);
+        }
+        aims.retain(|it| !turned.contains(&it.shape.1));
+        trial.make((!values.is_empty()).then_some(Request::Set { values }).as_slice());
     }
 
     /// To stay as it is, all else that its aims and the new constraints could move. Sources come first.

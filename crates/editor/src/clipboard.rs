@@ -7,7 +7,7 @@ use loft_layout::{
     AsTyped, AttributeView, CheckView, ConstraintView, Field, Layout, Request, ShapeView, Value,
     attribute_name, attributes_in, rename_shapes, shift_equation, split_attribute,
 };
-use loft_piping::{FACING, MOUNTS, ShapePiping};
+use loft_piping::{AGAINST, FACING, MOUNTS, ShapePiping};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::bulk::MAX_HANDLED;
@@ -113,7 +113,7 @@ impl Editor {
             let mut request = shape_request(shape);
             if let Request::Create { values, .. } = &mut request {
                 values.retain(|(field, value)| match value {
-                    Value::Text(host) if MOUNTS.contains(&&**field) => is_kept(host),
+                    Value::Text(host) if names_a_shape(field) => is_kept(host),
                     _ => wanted.is_empty() || !wanted.contains(&attribute_name(&shape.name(), field)),
                 });
                 let guessed = shape.facing().filter(|_| shape.stated_facing().is_none());
@@ -250,7 +250,7 @@ impl Editor {
         }
         for request in &mut requests {
             let Request::Create { values, .. } = request else { continue };
-            for (_, value) in values.iter_mut().filter(|(field, _)| MOUNTS.contains(&&**field)) {
+            for (_, value) in values.iter_mut().filter(|(field, _)| names_a_shape(field)) {
                 if let Value::Text(host) = value
                     && let Some(copy) = renamed.get(&**host)
                 {
@@ -295,6 +295,10 @@ impl Editor {
         }
         pasted
     }
+}
+
+fn names_a_shape(field: &str) -> bool {
+    MOUNTS.contains(&field) || field == AGAINST
 }
 
 /// A clip's text with the ids of the copies, and of what it reads here. `None` if some of that is missing.

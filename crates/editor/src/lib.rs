@@ -45,6 +45,7 @@ pub mod print;
 mod recipes;
 mod relations;
 mod repeat;
+mod rows;
 mod rules;
 mod scene;
 mod search;

@@ -11,6 +11,7 @@ use loft_piping::{Guest, ROUNDING, ShapePiping, filled_ranks, out_of_order};
 
 use crate::facing::{catching_up, is_own};
 use crate::figure::{Symbol, term};
+use crate::rows::Rows;
 use crate::{Editor, Host, items};
 
 #[derive(Clone, Copy)]
@@ -58,6 +59,7 @@ pub struct Lineups {
     tied: BTreeSet<Id>,
     /// Pipes, each with a shape that could slide onto it.
     expected: BTreeSet<[Id; 2]>,
+    rows: BTreeMap<Id, Rows>,
 }
 
 fn is_pipe(shape: &ShapeView) -> bool {
@@ -68,6 +70,7 @@ impl Lineups {
     fn add(&mut self, pipe: ShapeView, least_guests: usize) {
         let mut guests = pipe.guests_to_rank();
         if guests.len() >= least_guests {
+            self.rows.insert(pipe.id(), Rows::of(pipe));
             let expected = guests.extract_if(.., |it| it.is_expected);
             self.expected.extend(expected.map(|it| [pipe.id(), it.end.shape().id()]));
             self.pipes
@@ -180,8 +183,28 @@ fn ranking(guest: &Guest, rank: i64) -> Option<(String, Value)> {
 }
 
 impl Editor {
+    /// Keeps together the rows that a gesture has made or disturbed, in the open step.
+    fn keep_rows(&mut self, host: &mut impl Host, before: &Lineups, handled: Option<Id>) {
+        let is_due = |&(&id, rows): &(&Id, &Rows)| {
+            let pipe = host.layout().shape_with(id);
+            pipe.is_some_and(|pipe| before.tied.contains(&id) || rows.may_differ(pipe, handled))
+        };
+        let due = Vec::from_iter(before.rows.iter().filter(is_due));
+        let pipes = due.iter().filter_map(|it| host.layout().shape_with(*it.0));
+        let old = Vec::from_iter(pipes.flat_map(Rows::lacking_seats));
+        self.renew_seats(host, &old);
+        let writes =
+            |&(&pipe, rows): &(&Id, &Rows)| Some(rows.writes(host.layout().shape_with(pipe)?, handled));
+        let values = Vec::from_iter(due.iter().filter_map(writes).flatten());
+        if !values.is_empty() {
+            self.attempt(host, &Request::Set { values });
+        }
+    }
+
     /// Writes the ranks that a gesture has made due. Those that it has changed are part of the open step.
     pub(crate) fn keep_order(&mut self, host: &mut impl Host, before: &Lineups, handled: Option<Id>) {
+        handled.into_iter().for_each(|it| self.end_doubt(host, it));
+        self.keep_rows(host, before, handled);
         let [first, values] = before.writes(host.layout(), handled);
         if !first.is_empty() {
             let first = Request::Set { values: first }.in_gesture(self.history.gesture(Role::Do));
@@ -192,7 +215,7 @@ impl Editor {
         }
     }
 
-    /// Says that the guests of a pipe are meant to be in the order that they are, or that a fitting is meant to be as it is on its pipe.
+    /// Says that the guests of a pipe are meant to be as they stand, or that a fitting is meant to be as it is on its pipe.
     pub(crate) fn accept_order(&mut self, host: &mut impl Host, name: &str) -> bool {
         let Some(shape) = host.layout().shape(name) else { return false };
         let (guests, turn) = (shape.guests(), shape.pipe_ridden().and_then(|pipe| catching_up(shape, pipe)));
@@ -200,7 +223,9 @@ impl Editor {
         let held = |it: &Guest| it.rank.filter(|_| !is_own(it.end.shape(), it.end.rank_field()));
         let ranks = filled_ranks(guests.iter().map(|it| (it.along, held(it))));
         let ranks = guests.iter().zip(ranks).filter_map(|(guest, rank)| ranking(guest, rank));
-        let values = Vec::from_iter(ranks.chain(turn));
+        // A row is listed, and so accepted, only once its pipe is in order.
+        let rows = out_of_order(&guests).is_none().then(|| Rows::default().writes(shape, None));
+        let values = Vec::from_iter(ranks.chain(turn).chain(rows.into_iter().flatten()));
         !values.is_empty() && self.commit(host, "Keep order", &Request::Set { values })
     }
 }

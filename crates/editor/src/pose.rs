@@ -2,12 +2,10 @@
 
 use loft_layout::ShapeView;
 use loft_piping::{BENT_VALVES, ShapePiping};
-pub use loft_piping::{FACING, FACINGS, VALVE_TYPE};
+pub use loft_piping::{FACING, FACINGS, MIRRORED, VALVE_TYPE};
 
 use crate::figure::{Symbol, number, text};
 
-/// The attribute that, if it is `yes`, reflects a symbol in its own line of flow.
-pub const MIRRORED: &str = "mirrored";
 /// The types that have a symbol, in the order of `symbols.json`. Any other is drawn as the first.
 pub const VALVE_TYPES: [&str; 9] =
     ["gate", "check", "ball", "globe", "butterfly", "needle", "plug", "angle", "three-way"];

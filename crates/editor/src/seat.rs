@@ -1,14 +1,16 @@
 //! A fitting's **seat**: one distance along its pipe, from which one formula gives each coordinate at any angle.
 //!
-//! The distance is from the pipe's start, or if it is negative from its end, and the editor writes the shorter. So a fitting
-//! stays by the nearer end while its pipe stretches. Nothing in it names an axis, so no turn, mirror or slope rewrites it.
+//! The distance is from the pipe's start, or if it is negative from its end, and the editor writes the shorter. So a fitting,
+//! or a [row](crate::rows) of them, stays by the nearer end while its pipe stretches. Nothing in it names an axis, so no turn, mirror or slope rewrites it.
 //!
 //! In [the formula](Rule::Seat), the last term is 1 for a negative distance and otherwise 0. The 0.0001 has half a micrometre
 //! round towards the pipe's end, which is the same way in a mirror.
 
 use std::cell::LazyCell;
 
-use loft_layout::{AttributeView, ConstraintView, Id, MAX_LENGTH, Request, ShapeView, attribute_name};
+use loft_layout::{
+    AttributeView, ConstraintView, Id, Layout, MAX_LENGTH, Request, ShapeView, attribute_name,
+};
 use loft_piping::{Line, OFFSETS, SEAT, ShapePiping};
 use rustc_hash::FxHashSet;
 
@@ -16,6 +18,7 @@ use crate::facing::{catching_up, writing_down_guesses};
 use crate::figure::{Figure, Symbol, number, term};
 use crate::geometry::{AXES, Axis, Rect};
 use crate::gesture::Room;
+use crate::rows::row_of;
 use crate::rules::Rule;
 use crate::ties::{Tie, trial_of};
 use crate::{Editor, Host};
@@ -50,9 +53,22 @@ impl Track {
         if (self.length / 2 + 1..self.length).contains(&along) { along - self.length } else { along.max(0) }
     }
 
+    /// The same, counted from one of its ends.
+    pub fn seat_from(self, along: i64, is_from_end: bool) -> i64 {
+        if is_from_end { (along - self.length).min(-1) } else { along.max(0) }
+    }
+
+    /// What it makes of a distance along its centre line.
+    pub fn measure(self, distance: i64) -> i64 {
+        scaled(distance, self.length, self.line.length())
+    }
+
     /// How far a fitting's seat is from its start.
     pub fn along(self, fitting: ShapeView) -> i64 {
-        let seat = number(fitting, SEAT);
+        self.along_seat(number(fitting, SEAT))
+    }
+
+    fn along_seat(self, seat: i64) -> i64 {
         if seat < 0 { seat + self.length } else { seat }
     }
 
@@ -68,8 +84,7 @@ impl Track {
     /// How far a seated fitting can go along an axis, and stay on it.
     pub fn room(self, fitting: ShapeView, axis: Axis) -> Room {
         let length = length_on(&Figure::of(fitting.layout(), fitting), axis);
-        let [behind, ahead] =
-            [length / 2, length - length / 2].map(|it| scaled(it, self.length, self.line.length()));
+        let [behind, ahead] = [length / 2, length - length / 2].map(|it| self.measure(it));
         let along = self.along(fitting);
         let ends = [(behind - along).min(0), (self.length - ahead - along).max(0)];
         let [one, other] = ends.map(|it| scaled(it, self.run(axis), self.length));
@@ -85,7 +100,7 @@ pub fn length_on(fitting: &Figure, along: Axis) -> i64 {
 /// The ties that seat a fitting on a pipe, with its middle abreast of that of a rectangle.
 pub fn ties(fitting: &str, pipe: ShapeView, Rect { min, max }: Rect, formula: Rule) -> Vec<Tie> {
     let (track, owner) = (Track::of(pipe, formula), pipe.name());
-    let along = scaled(track.line.along_to_middle([min.0, max.0]), track.length, track.line.length());
+    let along = track.measure(track.line.along_to_middle([min.0, max.0]));
     let [x, y] = AXES.map(|axis| Tie::stating(formula.text(axis, &[fitting, &owner])));
     let offset = Some((attribute_name(fitting, SEAT), track.seat_at(along)));
     vec![Tie { offset, ..x }.seating(fitting, &owner), y]
@@ -150,13 +165,21 @@ impl<'a> Seat<'a> {
         Some(Self { fitting, pipe, ties: [x, y], formula })
     }
 
+    /// Whether it has an offset that has missed a turn of its pipe. That stays listed until somebody moves or accepts it.
+    fn is_in_doubt(&self) -> bool {
+        self.formula.is_none() && catching_up(self.fitting, self.pipe).is_some()
+    }
+
     /// The ties that seat it where it is by a newer formula, if it has an older one.
     pub fn renewal(&self, formula: Rule) -> Option<Vec<Tie>> {
         let figure = Figure::of(self.fitting.layout(), self.fitting);
-        // An offset that has missed a turn of its pipe stays listed.
-        let is_in_doubt = self.formula.is_none() && catching_up(self.fitting, self.pipe).is_some();
-        (self.formula != Some(formula) && self.formula != Some(Rule::Seat) && !figure.broken && !is_in_doubt)
-            .then(|| ties_replacing(self.fitting, self.pipe, figure.bounds(), formula))
+        (self.formula != Some(formula) && self.formula != Some(Rule::Seat) && !figure.broken).then_some(())?;
+        let mut ties = ties_replacing(self.fitting, self.pipe, figure.bounds(), formula);
+        if let (Some((_, seat)), Some((_, is_from_end))) = (&mut ties[0].offset, row_of(self)) {
+            let track = Track::of(self.pipe, formula);
+            *seat = track.seat_from(track.along_seat(*seat), is_from_end);
+        }
+        Some(ties)
     }
 }
 
@@ -164,10 +187,20 @@ impl<'a> Seat<'a> {
 /// both axes of its pipe would close a loop.
 pub fn renewals(host: &mut impl Host, fittings: &[Id]) -> Vec<(Id, Vec<Tie>)> {
     let (layout, formula) = (host.layout(), formula(host));
-    let renewal = |&id| Some((id, Seat::of(layout.shape_with(id)?)?.renewal(formula)?));
+    let renewal =
+        |&id| Some((id, Seat::of(layout.shape_with(id)?).filter(|it| !it.is_in_doubt())?.renewal(formula)?));
     let mut all = Vec::from_iter(fittings.iter().filter_map(renewal));
     all.retain(|(_, ties)| host.rehearse(&trial_of(ties)).is_ok());
     all
+}
+
+/// Some fittings, and all that touch those which have no seat. An offset and a seat do not move alike.
+fn with_their_rows(layout: &Layout, fittings: &[Id]) -> Vec<Id> {
+    let old =
+        fittings.iter().filter_map(|&id| Seat::of(layout.shape_with(id)?)).filter(|it| it.formula.is_none());
+    let mut known = FxHashSet::from_iter(fittings.iter().copied());
+    let others = old.filter_map(|it| row_of(&it)).flat_map(|it| it.0).filter(|&it| known.insert(it));
+    fittings.iter().copied().chain(others).collect()
 }
 
 /// The fittings among some shapes that are tied to a shape that is not among them.
@@ -186,7 +219,7 @@ impl Editor {
     /// Renews the seats of fittings that are about to be deleted. It is no part of that step, so that what Undo brings back
     /// fits a pipe that has been mirrored or sloped meanwhile.
     pub(crate) fn renew_seats_for_good(&mut self, host: &mut impl Host, fittings: &[Id]) {
-        let renewals = renewals(host, fittings);
+        let renewals = renewals(host, &with_their_rows(host.layout(), fittings));
         if !renewals.is_empty() {
             let request = self.renewing(host, renewals);
             let guesses = writing_down_guesses(host.layout(), &request);
@@ -194,8 +227,18 @@ impl Editor {
         }
     }
 
+    /// Seats a fitting whose offset was in doubt where it has just been put by hand, so that no return from a deletion mirrors it.
+    pub(crate) fn end_doubt(&mut self, host: &mut impl Host, fitting: Id) {
+        let seat = host.layout().shape_with(fitting).and_then(Seat::of).filter(Seat::is_in_doubt);
+        if let Some(ties) = seat.and_then(|it| it.renewal(formula(host))) {
+            let request = self.define_all(host.layout(), ties);
+            _ = self.edit(host, &request);
+        }
+    }
+
     /// Renews the seats of some fittings, in the open step.
     pub(crate) fn renew_seats(&mut self, host: &mut impl Host, fittings: &[Id]) {
+        let fittings = &with_their_rows(host.layout(), fittings);
         let renewals = renewals(host, fittings);
         if !renewals.is_empty() {
             let request = self.renewing(host, renewals);

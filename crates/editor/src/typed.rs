@@ -4,7 +4,7 @@
 //! elsewhere only if that loses nothing: the codes `1.4404`, `7.10` and `0042` stay texts.
 
 use loft_layout::{Field, Layout, ShapeView, Value, format_mm, name_key, tidied};
-use loft_piping::{DECLARATIONS, FACING, MOUNTS, RANKS, SEAT, TURNED_ROUND, VALVE_TYPE};
+use loft_piping::{AGAINST, DECLARATIONS, FACING, MOUNTS, RANKS, SEAT, TURNED_ROUND, VALVE_TYPE};
 
 use crate::explain::noun;
 use crate::figure::SYSTEM;
@@ -14,7 +14,7 @@ use crate::print::{ENCLOSES, FONT, LABEL_AT, LABEL_SHIFTS};
 
 /// The further attributes that Loft itself reads, by type.
 const OWN_TEXTS: [&[&str]; 3] =
-    [&[SYSTEM, FACING, VALVE_TYPE, MIRRORED, LABEL_AT, ENCLOSES], &DECLARATIONS, &MOUNTS];
+    [&[SYSTEM, FACING, VALVE_TYPE, MIRRORED, LABEL_AT, ENCLOSES, AGAINST], &DECLARATIONS, &MOUNTS];
 const OWN_LENGTHS: [&[&str]; 3] = [&[FONT, SEAT, TURNED_ROUND], &LABEL_SHIFTS, &RANKS];
 
 /// An attribute that somebody has named.

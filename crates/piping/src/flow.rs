@@ -25,7 +25,7 @@ impl Plant<'_> {
         pipes
     }
 
-    fn word_of(self, shape: u32, name: &str, words: &[&str]) -> Option<usize> {
+    pub(crate) fn word_of(self, shape: u32, name: &str, words: &[&str]) -> Option<usize> {
         let given = self.text_named(shape, name)?.trim();
         words.iter().position(|word| word.eq_ignore_ascii_case(given))
     }

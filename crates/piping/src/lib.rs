@@ -17,6 +17,7 @@ mod overlaps;
 mod problem;
 pub mod relations;
 mod reversal;
+mod rows;
 mod runs;
 mod seats;
 mod shop;
@@ -30,7 +31,7 @@ mod values;
 use std::borrow::Cow;
 
 use loft_layout::raw::Raw;
-use loft_layout::{Layout, ShapeView, split_attribute};
+use loft_layout::{Layout, ShapeView, Value, split_attribute};
 use loft_solver::Solver;
 
 pub use self::cuts::{Fittings, with_all_that_cuts, with_their_fittings};
@@ -43,7 +44,8 @@ use self::nearby::Atlas;
 pub use self::nearby::{Nearby, Sort};
 pub use self::order::{Guest, filled_ranks, out_of_order};
 pub use self::problem::{CheckPiping, Problem, ProblemKind, Remedy};
-pub use self::reversal::TURNED_ROUND;
+pub use self::reversal::{MIRRORED, TURNED_ROUND};
+pub use self::rows::{AGAINST, Span};
 pub use self::seats::Seat;
 pub use self::shop::{
     Component, Cutting, Derived, FIELD_WELDS, Form, Item, Piece, Port, Spool, Stretch, Weld, Works,
@@ -171,6 +173,9 @@ pub trait ShapePiping<'a> {
     /// The same with those that are [expected](Guest::is_expected).
     fn guests_to_rank(self) -> Vec<Guest<'a>>;
 
+    /// The fittings among those, each with the stretch that it takes up.
+    fn fittings_along(self) -> Vec<(ShapeView<'a>, Span)>;
+
     /// A pipe's centre line in space, unless one of its numbers is an error.
     fn run(&self) -> Option<Run>;
 
@@ -188,6 +193,9 @@ pub trait ShapePiping<'a> {
 
     /// Whether it has [`TURNED_ROUND`].
     fn is_turned_round(&self) -> bool;
+
+    /// The writes that mirror a fitting from before 0.6.0, if its pipe was turned round without it.
+    fn turning_with_its_pipe(&self) -> Vec<(String, Value)>;
 
     /// Whether it is a fitting that differs from its mirror image, as a check valve does.
     fn is_one_way(&self) -> bool;
@@ -243,6 +251,10 @@ impl<'a> ShapePiping<'a> for ShapeView<'a> {
         Plant::of(self.layout()).guests(self.slot(), order::Wanted::AlsoExpected)
     }
 
+    fn fittings_along(self) -> Vec<(ShapeView<'a>, Span)> {
+        Plant::of(self.layout()).fittings_along(self.slot())
+    }
+
     fn run(&self) -> Option<Run> {
         Plant::of(self.layout()).run(self.slot())
     }
@@ -268,6 +280,10 @@ impl<'a> ShapePiping<'a> for ShapeView<'a> {
 
     fn is_turned_round(&self) -> bool {
         Plant::of(self.layout()).is_turned_round(self.slot())
+    }
+
+    fn turning_with_its_pipe(&self) -> Vec<(String, Value)> {
+        Plant::of(self.layout()).missed_writes(self.slot()).unwrap_or_default()
     }
 
     fn is_one_way(&self) -> bool {

@@ -167,6 +167,7 @@ impl Plant<'_> {
         found.extend(self.passages(shape));
         found.extend(
             self.disorder(shape)
+                .or_else(|| self.broken_row(shape))
                 .or_else(|| self.missed_turn(shape))
                 .or_else(|| self.unwatched_place(index, shape)),
         );

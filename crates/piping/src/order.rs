@@ -93,12 +93,12 @@ impl<'a> Plant<'a> {
         stated.and_then(|it| Some((number(it.1)?, true))).or_else(recorded)
     }
 
-    fn axes_held(self, part: Part, pipe: u32) -> usize {
+    pub(crate) fn axes_held(self, part: Part, pipe: u32) -> usize {
         (0..2).filter(|&axis| self.holds_on(part, pipe, axis)).count()
     }
 
     /// One that was put on a pipe stays its guest while it is off it, so that it comes back to its place in the order.
-    fn is_guest(self, part: Part, pipe: u32, held: usize) -> bool {
+    pub(crate) fn is_guest(self, part: Part, pipe: u32, held: usize) -> bool {
         // Where two ends meet, the tie between them does not say which pipe is the branch.
         let is_at_an_end = || {
             let is_at = |end| self.spot(part).is_some_and(|at| distance(at, end) <= ROUNDING);

@@ -32,7 +32,7 @@ pub enum ProblemKind {
     Loose,
     /// One pipe runs inside another, two fittings take up one stretch of a pipe, or a fitting may or may not be in a pipe.
     Overlap,
-    /// Two fittings or branches have changed places along a pipe, or a pipe was turned round without one of its fittings.
+    /// Two fittings or branches have changed places or come apart along a pipe, or a pipe was turned round without one of its fittings.
     Order,
     /// A run passes through the shape that it leaves, and no check watches for that.
     Through,

@@ -4,13 +4,18 @@
 //! run it reverses, and on the fittings that it has rewritten. So one that it has missed differs from its pipe.
 
 use loft_layout::raw::PIPE_KIND;
+use loft_layout::{Value, attribute_name};
+use loft_solver::in_range;
 
 use crate::astray::is_fitting;
 use crate::joints::Part;
-use crate::{OFFSETS, Plant, Problem, ProblemKind, Remedy, VALVE_TYPE};
+use crate::{FACING, FACINGS, OFFSETS, Plant, Problem, ProblemKind, Remedy, VALVE_TYPE};
 
 /// The number that a pipe and the fittings that ride on it have once it has been turned round an odd number of times.
 pub const TURNED_ROUND: &str = "turned_round";
+
+/// The attribute that, if it is `yes`, reflects a symbol in its own line of flow.
+pub const MIRRORED: &str = "mirrored";
 
 /// The types of valve that are the same either way round.
 const EVEN_VALVES: [&str; 5] = ["", "gate", "ball", "butterfly", "plug"];
@@ -37,11 +42,44 @@ impl Plant<'_> {
         }
     }
 
+    fn pipe_turned_without(self, fitting: u32) -> Option<u32> {
+        self.pipe_ridden(fitting).filter(|&pipe| self.is_turned_round(pipe) != self.is_turned_round(fitting))
+    }
+
+    /// The offsets that constraints read, by axis.
+    fn offsets_of(self, fitting: u32) -> [Option<i64>; 2] {
+        OFFSETS.map(|name| {
+            let (_, offset) = self.raw().attr_named(fitting, name).filter(|it| !it.0.is_text())?;
+            self.solver().constraints_at(offset).next().map(|_| self.solver().value(offset))
+        })
+    }
+
+    /// What a mirror of its pipe would have written on a fitting that rides along that at an offset.
+    pub(crate) fn missed_writes(self, fitting: u32) -> Option<Vec<(String, Value)>> {
+        let (pipe, offsets) = (self.pipe_turned_without(fitting)?, self.offsets_of(fitting));
+        self.layout.shape_at(fitting).filter(|it| !it.is_frozen())?;
+        let (axis, kind) = (self.line(pipe)?.major_axis(), self.raw().kind(fitting));
+        let offset = offsets[axis].filter(|&it| in_range(it) && offsets[1 - axis].is_none())?;
+        let facing = self.stated_facing(fitting).or_else(|| self.facing(fitting, &[pipe])).unwrap_or(axis);
+        let facing = if facing % 2 == axis { facing ^ 2 } else { facing };
+        let toggled = |is_set: bool, value| if is_set { Value::Absent } else { value };
+        let is_mirrored = self.word_of(fitting, MIRRORED, &["yes"]).is_some();
+        let mut writes = vec![
+            (OFFSETS[axis], Value::Number(-offset)),
+            (FACING, Value::Text(FACINGS[facing].into())),
+            (TURNED_ROUND, toggled(self.is_turned_round(fitting), Value::Number(1000))),
+        ];
+        writes.extend(
+            (!matches!(kind, "flange" | "tee"))
+                .then(|| (MIRRORED, toggled(is_mirrored, Value::Text("yes".into())))),
+        );
+        let name = self.raw().shape_name(fitting);
+        Some(writes.into_iter().map(|(field, value)| (attribute_name(&name, field), value)).collect())
+    }
+
     pub(crate) fn missed_turn(self, fitting: u32) -> Option<Problem> {
-        let pipe = self.pipe_ridden(fitting)?;
-        (self.is_turned_round(pipe) != self.is_turned_round(fitting)).then_some(())?;
-        let mut offsets = OFFSETS.iter().filter_map(|name| self.raw().attr_named(fitting, name));
-        let doubt = match offsets.any(|it| self.solver().constraints_at(it.1).next().is_some()) {
+        let pipe = self.pipe_turned_without(fitting)?;
+        let doubt = match self.offsets_of(fitting) != [None; 2] {
             true => "be at its wrong end",
             false => self.is_one_way(fitting).then_some("face against the flow")?,
         };

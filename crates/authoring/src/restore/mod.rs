@@ -10,6 +10,7 @@ use loft_layout::{
     Closing, Field, Handle, Id, Key, Layout, Piece, Reason, Refusal, Request, Value, Writer, attribute_name,
     attributes_in,
 };
+use loft_piping::ShapePiping;
 
 pub use self::refit::{Fit, Refitter, free_id, numbered_id};
 use crate::draft::{Authoring, refused_ties};
@@ -138,9 +139,24 @@ fn restore_without(layout: &mut Layout, writer: Writer, gone: &[Id], pieces: &[P
     let is_clash = |it: &Refusal| matches!(it.reason, Reason::Cycle | Reason::Conflict);
     back.left_out.extend(sift(layout, writer, &before, &mut back.later, is_clash));
     let mut entries = add_values(layout, writer, &mut back, values);
+    if back.requests.iter().any(|it| matches!(it, Request::Create { .. })) {
+        let mut turning = None;
+        _ = layout.foresee(writer, &Request::Batch(back.requests.clone()), &mut |after| {
+            turning = turning_with_their_pipes(after, &back.requests)
+        });
+        back.requests.extend(turning);
+    }
     entries.extend(tie_entries.into_iter().map(|it| it.0));
     back.requests.extend(entries.into_iter().map(|key| Request::Close { key, closing: Closing::Restored }));
     back
+}
+
+/// The write that mirrors the old fittings which some requests have brought back, where their pipes have been mirrored since.
+fn turning_with_their_pipes(after: &Layout, requests: &[Request]) -> Option<Request> {
+    let made = |it: &Request| if let Request::Create { shape, .. } = it { after.shape(shape) } else { None };
+    let fittings = requests.iter().filter_map(made);
+    let values = Vec::from_iter(fittings.flat_map(|it| it.turning_with_its_pipe()));
+    (!values.is_empty()).then_some(Request::Set { values })
 }
 
 fn statement_of(tie: &Request) -> Option<(String, String)> {

@@ -221,8 +221,9 @@ impl Editor {
         self.with_move(host, Self::land);
         // Ranks are no frame of the drag.
         let drag = self.drag.take();
-        if let Some(Drag { lineups, .. }) = &drag {
-            let handled = self.selection.only(host.layout()).map(|it| it.id());
+        if let Some(Drag { lineups, made, .. }) = &drag {
+            let handled =
+                self.selection.only(host.layout()).filter(|_| *made != Point::default()).map(|it| it.id());
             self.keep_order(host, lineups, handled);
         }
         self.drag = drag;

@@ -29,14 +29,14 @@ pub struct Ruler {
     way: [f64; 2],
     pub length: f64,
     /// What its ends were put on.
-    mounts: Vec<String>,
+    mounts: [Option<String>; 2],
 }
 
 impl Ruler {
     pub fn along(desk: &Desk, pipe: &str) -> Self {
         let [x1, y1, x2, y2] = desk.of(pipe, ["x1", "y1", "x2", "y2"]);
         let length = (x2 - x1).hypot(y2 - y1);
-        let mounts = ["start_on", "end_on"].iter().filter_map(|field| text_of(desk, pipe, field)).collect();
+        let mounts = ["start_on", "end_on"].map(|field| text_of(desk, pipe, field));
         Self { start: [x1, y1], way: [x2 - x1, y2 - y1].map(|it| it / length.max(1e-9)), length, mounts }
     }
 
@@ -70,12 +70,24 @@ impl Ruler {
         // A pipe that is drawn from a flange starts at its middle. A spare one that merely lies across its end is not in it.
         let is_inside = aside < desk.of(fitting, ["h", "w"])[usize::from(is_upright)] / 2.0;
         let starts_there = (aside < SLACK && !is_spare
-            || is_inside && self.mounts.iter().any(|it| it == fitting))
+            || is_inside && self.mounts.iter().flatten().any(|it| it == fitting))
             && [0.0, self.length].iter().any(|end| (along - end).abs() < SLACK);
         let (axis, middle) = (usize::from(is_upright), desk.of(fitting, ["cx", "cy"]));
         let [start, end] = [0.0, self.length].map(|end| self.at(end)[axis] - middle[axis]);
         let is_between_its_faces = start.min(end) < half - SLACK && start.max(end) > SLACK - half;
         ((is_in_line || starts_there) && is_between_its_faces).then_some([along - half, along + half])
+    }
+
+    /// From where to where it is inside a fitting that it was drawn from, and leaves by the side.
+    fn stub_in(&self, desk: &Desk, fitting: &str) -> Option<[f64; 2]> {
+        let end = self.mounts.iter().position(|it| it.as_deref() == Some(fitting))?;
+        let (from, way) = (self.at([0.0, self.length][end]), self.way.map(|it| [it, -it][end]));
+        let (low, size) = (desk.of(fitting, ["x", "y"]), desk.of(fitting, ["w", "h"]));
+        let inside = [0, 1].map(|axis| from[axis] - low[axis]);
+        let to_face = |axis: usize| if way[axis] > 0.0 { size[axis] - inside[axis] } else { inside[axis] } / way[axis].abs();
+        let depth = to_face(0).min(to_face(1));
+        let is_inside = (0..2).all(|axis| 0.0 < inside[axis] && inside[axis] < size[axis]);
+        is_inside.then_some([[0.0, depth], [self.length - depth, self.length]][end])
     }
 }
 
@@ -101,7 +113,8 @@ pub fn judge(desk: &Desk, pipe: &str) -> Result<usize, String> {
             return Err(format!("{other} is hidden in it"));
         }
     }
-    let mut spans = Vec::from_iter(desk.all(&FITTINGS).iter().filter_map(|it| ruler.span_of(desk, it)));
+    let taken = |fitting: &String| ruler.span_of(desk, fitting).or_else(|| ruler.stub_in(desk, fitting));
+    let mut spans = Vec::from_iter(desk.all(&FITTINGS).iter().filter_map(taken));
     spans.sort_by(|one, other| one[0].total_cmp(&other[0]));
     if spans.windows(2).any(|pair| pair[0][1] > pair[1][0] + SLACK) {
         return Err(format!("its fittings overlap: {spans:?}"));

@@ -1,5 +1,5 @@
 //! Two people change crowded piping at once, with pastes, turns, mirrors, slopes and undos. Then a problem is listed, or each
-//! fitting comes off its pipe by the length that it was made with, and only what somebody dragged has changed places.
+//! fitting comes off its pipe by the length that it was made with, and only what somebody dragged has changed places or left what it touched.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -75,6 +75,37 @@ fn compare(before: &Places, after: &Places, dragged: &BTreeSet<String>) -> Resul
         }
     }
     Ok(kept)
+}
+
+/// By pipe and two fittings on it, the gap between those.
+type Gaps = BTreeMap<[String; 3], f64>;
+
+fn gaps(desk: &Desk, places: &Places) -> Gaps {
+    let mut gaps = Gaps::new();
+    for (pipe, guests) in places {
+        let (ruler, fittings) = (Ruler::along(desk, pipe), guests.keys().filter(|it| it.1 == "sits_on"));
+        let spans = Vec::from_iter(fittings.filter_map(|it| Some((&it.0, ruler.span_of(desk, &it.0)?))));
+        for (at, (one, own)) in spans.iter().enumerate() {
+            for (other, theirs) in &spans[..at] {
+                gaps.insert(
+                    [pipe, one, other].map(String::clone),
+                    (own[0] - theirs[1]).max(theirs[0] - own[1]),
+                );
+            }
+        }
+    }
+    gaps
+}
+
+/// How many pairs still touch, unless two no longer do, and neither was dragged.
+fn count_touching(before: &Gaps, after: &Gaps, dragged: &BTreeSet<String>) -> Result<usize, String> {
+    let touching =
+        before.iter().filter(|(it, gap)| **gap <= 5.0 && !it[1..].iter().any(|it| dragged.contains(it)));
+    let mut both = touching.filter_map(|(pair, _)| Some((pair, *after.get(pair)?)));
+    both.try_fold(0, |count, ([pipe, one, other], gap)| match gap <= 5.01 {
+        true => Ok(count + 1),
+        false => Err(format!("{one} and {other} touched on {pipe}, and are {gap} apart")),
+    })
 }
 
 /// How many fittings have been measured, unless one has not got its length, or a pipe is cut wrongly.
@@ -184,11 +215,13 @@ fn meet([ana, ben]: &mut [Person; 2]) -> bool {
 
 #[test]
 fn either_a_problem_is_listed_or_lengths_and_order_are_as_they_were_made() {
-    let (mut measured, mut ordered, mut disorders, mut concurrent) = (0, 0, 0, 0);
-    for seed in seeds(150) {
+    let (mut measured, mut ordered, mut disorders, mut concurrent, mut touching) = (0, 0, 0, 0, 0);
+    // In the last, a ripple leaves a pipe's end just inside the side of a valve.
+    for seed in seeds(150).chain([4352]) {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let start = if seed % 2 == 0 { Desk::with_main().0 } else { Desk::new(&OLD_PLANT) };
         let (mut sound, mut before) = (start.host.layout.clone(), places(&start));
+        let mut apart = gaps(&start, &before);
         let mut people = [2, 3].map(|seed| Person::opening(&sound, seed));
         for step in 0..50 {
             let (mut dragged, acting) =
@@ -213,8 +246,11 @@ fn either_a_problem_is_listed_or_lengths_and_order_are_as_they_were_made() {
                 }
             }
             let (desk, after) = (&people[0].desk, places(&people[0].desk));
-            let counts = measure(desk).and_then(|lengths| Ok((lengths, compare(&before, &after, &dragged)?)));
-            let (lengths, pairs) = counts.unwrap_or_else(|fault| {
+            let gaps = gaps(desk, &after);
+            let counts = measure(desk).and_then(|lengths| {
+                Ok((lengths, compare(&before, &after, &dragged)?, count_touching(&apart, &gaps, &dragged)?))
+            });
+            let (lengths, pairs, rows) = counts.unwrap_or_else(|fault| {
                 let (then, now) = (Desk::opening(&sound, 1).exported(), desk.exported());
                 let [gone, new] = [then.difference(&now), now.difference(&then)]
                     .map(|it| Vec::from_iter(it.cloned()).join("\n"));
@@ -223,12 +259,12 @@ fn either_a_problem_is_listed_or_lengths_and_order_are_as_they_were_made() {
                     "seed {seed}, step {step}, by {acting:?}: {fault}\nwas\n{gone}\nis\n{new}\nbeside\n{kept}"
                 )
             });
-            (measured, ordered) = (measured + lengths, ordered + pairs);
-            (sound, before) = (desk.host.layout.clone(), after);
+            (measured, ordered, touching) = (measured + lengths, ordered + pairs, touching + rows);
+            (sound, before, apart) = (desk.host.layout.clone(), after, gaps);
         }
     }
     println!(
-        "{measured} lengths, {ordered} pairs in order, {disorders} listed out of order, {concurrent} concurrent steps"
+        "{measured} lengths, {ordered} pairs in order, {touching} touching, {disorders} listed out of order, {concurrent} concurrent steps"
     );
-    assert!(measured > 0 && ordered > 0 && disorders > 0 && concurrent > 0);
+    assert!(measured > 0 && ordered > 0 && touching > 0 && disorders > 0 && concurrent > 0);
 }

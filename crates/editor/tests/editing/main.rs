@@ -28,6 +28,7 @@ mod relating_together;
 mod relations;
 mod replacing;
 mod restoring;
+mod rows;
 mod scene;
 mod seats;
 mod slopes;

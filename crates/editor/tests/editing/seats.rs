@@ -1,5 +1,6 @@
 //! A seat is one distance along a pipe, which no turn, mirror or slope rewrites.
 
+use loft_editor::pose::Pose;
 use serde_json::json;
 
 use crate::desk::Desk;
@@ -252,18 +253,52 @@ fn a_check_valve_that_has_missed_a_colleagues_mirror_is_listed_until_it_is_mirro
 }
 
 #[test]
-fn an_old_fitting_that_comes_back_onto_a_pipe_that_was_mirrored_without_it_is_listed() {
+fn an_old_fitting_comes_back_as_the_mirrors_of_its_pipe_would_have_left_it() {
+    for (mirrors, first) in [(0, 270.0), (1, 670.0), (2, 270.0)] {
+        let [mut desk, mut kept] = [(); 2].map(|()| two_pipes(&OLD_VALVE));
+        let check = json!({"op": "set", "values": {"V.valve_type": "check"}});
+        [&mut desk, &mut kept].into_iter().for_each(|it| it.edit(check.clone()));
+        let pieces = desk.host.layout.shape("V").unwrap().pieces();
+        desk.edit(json!({"op": "delete", "shape": "V"}));
+        for _ in 0..mirrors {
+            [&mut desk, &mut kept].into_iter().for_each(|it| it.turn_pipe("mirror-across"));
+        }
+        assert_eq!(desk.editor.bring_back(&mut desk.host, &pieces), NOTHING);
+        assert_eq!(
+            (desk.cuts("P"), desk.of("V", ["x"]), desk.wrongs()),
+            (vec![270.0, 670.0], [first], vec![])
+        );
+        let [pose, wanted] = [&desk, &kept].map(|it| Pose::of_shape(it.host.layout.shape("V").unwrap()));
+        assert_eq!(pose, wanted);
+    }
+}
+
+#[test]
+fn one_that_comes_back_during_a_colleagues_unseen_mirror_is_listed() {
     let mut desk = two_pipes(&OLD_VALVE);
     let pieces = desk.host.layout.shape("V").unwrap().pieces();
     desk.edit(json!({"op": "delete", "shape": "V"}));
-    desk.turn_pipe("mirror-across");
+    let mut ben = desk.colleague();
+    desk.host.edits.clear();
+    ben.turn_pipe("mirror-across");
     assert_eq!(desk.editor.bring_back(&mut desk.host, &pieces), NOTHING);
+    desk.exchange(&mut ben);
     let wrong = ["P was turned round without V, which may be at its wrong end"];
     assert_eq!((desk.cuts("P"), desk.wrongs()), (vec![670.0, 270.0], wrong.map(String::from).into()));
     desk.turn_pipe("mirror-across");
+    desk.drag(&["V"], [0.0, 100.0]);
+    assert_eq!(desk.wrongs(), wrong);
+    let mut accepted = desk.colleague();
+    assert_eq!(
+        (accepted.call("acceptOrder", json!({"pipe": "V"})), accepted.wrongs()),
+        (json!(true), vec![])
+    );
+    // Once it has been put right by hand, it comes back to that place.
     desk.drag(&["V"], [-400.0, 0.0]);
-    assert_eq!((desk.cuts("P"), desk.wrongs()), (vec![270.0, 670.0], wrong.map(String::from).into()));
-    assert_eq!((desk.call("acceptOrder", json!({"pipe": "V"})), desk.wrongs()), (json!(true), vec![]));
+    let pieces = desk.host.layout.shape("V").unwrap().pieces();
+    desk.edit(json!({"op": "delete", "shape": "V"}));
+    assert_eq!(desk.editor.bring_back(&mut desk.host, &pieces), NOTHING);
+    assert_eq!((desk.cuts("P"), desk.wrongs()), (vec![270.0, 670.0], vec![]));
 }
 
 #[test]

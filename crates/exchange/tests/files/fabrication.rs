@@ -489,22 +489,31 @@ fn join(layout: &mut Layout, is_pipe: bool) -> Vec<Edit> {
 }
 
 #[test]
-#[should_panic(expected = "its cut has changed unlisted")]
 fn a_swap_at_a_straight_weld_that_is_older_than_the_freeze_and_comes_after_it_is_a_problem() {
-    let mut layout = piping(&[MAIN]);
-    set(&mut layout, json!({"A.end_open": ""}));
-    join(&mut layout, true);
-    let mut apart = layout.clone();
-    let swap = [vec![edit(&mut apart, json!({"op": "delete", "shape": "N"}))], join(&mut apart, false)];
-    let later = loft_formats::parse_edit(r#"{"op":"set","values":{"A.label":"later"}}"#).unwrap();
-    layout.author(Writer::from_random(3), apart.latest_time() + 1, &later).unwrap();
-    freeze(&mut layout, "id = A");
-    let before = cuts(&layout);
-    swap.iter().flatten().for_each(|it| {
-        layout.apply(it);
-    });
-    judge(&mut layout);
-    assert!(cuts(&layout)[0] == before[0] || problems(&layout) != NOTHING, "its cut has changed unlisted");
+    for is_pipe in [true, false] {
+        let mut layout = piping(&[MAIN]);
+        set(&mut layout, json!({"A.end_open": ""}));
+        join(&mut layout, is_pipe);
+        let mut apart = layout.clone();
+        let swap =
+            [vec![edit(&mut apart, json!({"op": "delete", "shape": "N"}))], join(&mut apart, !is_pipe)];
+        let later = loft_formats::parse_edit(r#"{"op":"set","values":{"A.label":"later"}}"#).unwrap();
+        layout.author(Writer::from_random(3), apart.latest_time() + 1, &later).unwrap();
+        freeze(&mut layout, "id = A");
+        let before = cuts(&layout);
+        assert_eq!(problems(&layout), NOTHING);
+        swap.iter().flatten().for_each(|it| {
+            layout.apply(it);
+        });
+        judge(&mut layout);
+        assert_ne!(cuts(&layout)[0], before[0]);
+        for listed in [problems(&layout), problems(&Layout::load(&layout.snapshot()).unwrap())] {
+            assert!(listed.len() == 1 && listed[0].contains("has been joined to N since"), "{listed:?}");
+        }
+        edit(&mut layout, json!({"op": "freeze", "freeze": "again", "shapes": ["A"]}));
+        judge(&mut layout);
+        assert_eq!(problems(&layout), NOTHING);
+    }
 }
 
 #[test]

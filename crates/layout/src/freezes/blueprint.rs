@@ -104,6 +104,24 @@ impl Blueprint {
 
     /// The ties that name a shape of some lines, oldest first.
     pub fn ties(&self, origins: &FxHashSet<Id>) -> Result<Vec<OriginalTie>, DecodeError> {
+        self.ties_if(|shapes| shapes.iter().any(|it| origins.contains(it)))
+    }
+
+    /// The lines of each of so many frozen shapes, and of each other shape that a constraint tied it to.
+    pub fn border(&self, frozen: usize) -> Result<FxHashSet<[Id; 2]>, DecodeError> {
+        let own =
+            FxHashSet::from_iter(self.originals(&Vec::from_iter(0..frozen))?.iter().map(|it| it.origin));
+        let mut pairs = FxHashSet::default();
+        for tie in self.ties_if(|shapes| !shapes.iter().all(|it| own.contains(it)))? {
+            let (inside, outside): (Vec<Id>, Vec<Id>) = tie.shapes.iter().partition(|it| own.contains(it));
+            for shape in inside.into_iter().filter(|_| !tie.is_check) {
+                pairs.extend(outside.iter().map(|&other| [shape, other]));
+            }
+        }
+        Ok(pairs)
+    }
+
+    fn ties_if(&self, is_wanted: impl Fn(&[Id]) -> bool) -> Result<Vec<OriginalTie>, DecodeError> {
         unpack(&self.ties)?.read(|columns| {
             let (mut found, mut writers, mut templates) =
                 (Vec::new(), Vec::new(), Vec::<(bool, Template, usize)>::new());
@@ -114,7 +132,7 @@ impl Blueprint {
                     (0..*count).map(|_| columns[2].take_priority(&mut writers)).collect::<Result<_, _>>()?;
                 let gap = columns[3].take_signed()?;
                 require(loft_solver::in_range(gap), "a constant is out of range")?;
-                if shapes.iter().any(|it| origins.contains(it)) {
+                if is_wanted(&shapes) {
                     found.push(OriginalTie {
                         is_check: *is_check,
                         name: name.into(),

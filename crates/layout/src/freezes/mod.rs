@@ -26,7 +26,7 @@ mod verdict;
 mod view;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use loft_solver::{ABSENT, Attr, Con, Pin, Solver, Tier};
 use rustc_hash::FxHashSet;
@@ -71,6 +71,9 @@ struct Held {
     shared: Vec<Id>,
     /// Those of its shapes that an earlier freeze holds at another value, each with the first such attribute.
     disputed: BTreeMap<Id, Field>,
+    /// Its blueprint's [border](blueprint::Blueprint::border), once that has been read.
+    #[serde(skip)]
+    border: Arc<OnceLock<FxHashSet<[Id; 2]>>>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -151,6 +154,7 @@ impl Layout {
             gone: BTreeSet::new(),
             shared: Vec::new(),
             disputed: BTreeMap::new(),
+            border: Arc::default(),
         };
         self.freezes.all.entry(id).or_insert(held);
         self.end_pins(id);
@@ -239,7 +243,7 @@ impl Layout {
 
     /// Sets a freeze's pins, once those of all before it are set.
     fn set_pins(&mut self, id: Id) {
-        let Held { freeze, tier, .. } = self.freezes.all[&id].clone();
+        let Held { freeze, tier, border, .. } = self.freezes.all[&id].clone();
         let tier = tier.unwrap_or(Tier(self.freezes.next_tier));
         self.freezes.next_tier = self.freezes.next_tier.max(tier.0 + 1);
         self.freezes.tiers.insert(tier, id);
@@ -294,7 +298,7 @@ impl Layout {
         let frozen =
             |shape: &Id| freeze.frozen().binary_search_by_key(shape, |it| it.resolve(id.with_part(0)));
         disputed.retain(|shape, _| frozen(shape).is_ok());
-        let held = Held { freeze, tier: Some(tier), is_stale: false, under, gone, shared, disputed };
+        let held = Held { freeze, tier: Some(tier), is_stale: false, under, gone, shared, disputed, border };
         self.freezes.all.insert(id, held);
     }
 

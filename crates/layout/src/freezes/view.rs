@@ -76,6 +76,13 @@ impl<'a> FreezeView<'a> {
         self.freeze.freezes(self.id, shape)
     }
 
+    /// Whether its author saw a constraint between one of those and a shape that is none of them.
+    pub fn saw_tie_between(&self, own: ShapeView, other: ShapeView) -> bool {
+        // A modified client's blueprint may be unreadable, and then vouches for nothing.
+        let read = || self.freeze.blueprint.border(self.freeze.frozen).unwrap_or_default();
+        self.layout.freezes.all[&self.id].border.get_or_init(read).contains(&[own.origin(), other.origin()])
+    }
+
     /// Those of its shapes that are here.
     pub fn shapes(&self) -> impl Iterator<Item = ShapeView<'a>> + use<'a> {
         let layout = self.layout;

@@ -14,7 +14,7 @@ use crate::{Plant, Problem, ProblemKind};
 /// The attribute of a pipe that lists how far its field welds are from its start, or if that is negative from its end.
 pub const FIELD_WELDS: &str = "field_welds";
 /// Two faces that are no further apart are bolted together.
-pub(super) const WIDEST_GASKET: i64 = 5000;
+pub(crate) const WIDEST_GASKET: i64 = 5000;
 /// The most pieces between two fittings.
 const MOST_PIECES: i64 = 2000;
 

@@ -16,6 +16,7 @@ use std::borrow::Cow;
 use loft_layout::format_mm;
 
 pub use self::cutter::FIELD_WELDS;
+pub(crate) use self::cutter::WIDEST_GASKET;
 pub use self::spools::Spool;
 pub use self::works::{Component, Port, Weld, Works};
 use crate::seats::Seat;

@@ -58,22 +58,22 @@ impl<'a> Plant<'a> {
         Some(self.between(ProblemKind::System, &shapes, self.spot(part), message))
     }
 
-    /// Something that decides how a frozen pipe is cut, and that no freeze holds or that is newer than its own.
+    /// Something that decides how a frozen pipe is cut, and that no freeze holds or that its own did not see.
     fn thawed_input(self, pipe: ShapeView, inputs: &[u32]) -> Option<Problem> {
         let freeze = pipe.freeze()?;
         let is_used = |reading| match reading {
             Reading::Heights => HEIGHTS.iter().any(|name| pipe.attribute(name).is_some()),
             Reading::Specs => spec_of(pipe).is_some(),
         };
-        let last =
-            self.layout.freezes().filter(|it| it.was_made_of(pipe.id())).map(|it| it.id().time()).max();
-        let since_us = last.unwrap_or(freeze.id().time());
+        let last = self.layout.freezes().filter(|it| it.was_made_of(pipe.id())).last().unwrap_or(freeze);
+        let since_us = last.id().time();
         let is_later = |reading| self.layout.reads_since_us(reading) > Some(since_us);
         let input = inputs.iter().filter_map(|&it| self.layout.shape_at(it)).find(|it| !it.is_frozen());
         // A pipe that is welded straight on takes half a gap from it, and equipment does not.
         let is_newcomer = |host: &ShapeView| {
-            let mut ties = pipe.constraints().filter(|it| it.shapes().any(|it| it.slot() == host.slot()));
-            host.freeze().is_none_or(|it| it.id() != freeze.id()) && ties.all(|it| it.id().time() > since_us)
+            host.freeze().is_none_or(|it| it.id() != freeze.id())
+                && !last.was_made_of(host.id())
+                && !last.saw_tie_between(pipe, *host)
         };
         let newcomer = spec_of(pipe).and_then(|_| pipe.ends().flat_map(|it| it.hosts()).find(is_newcomer));
         let cause = match (Reading::ALL.into_iter().find(|&it| is_used(it) && is_later(it)), input) {
