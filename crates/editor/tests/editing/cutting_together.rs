@@ -145,11 +145,13 @@ struct Person {
     desk: Desk,
     /// All that they have dragged, which an undo may take back past something.
     dragged: BTreeSet<String>,
+    /// Whether they have undone or redone something in this step.
+    has_undone: bool,
 }
 
 impl Person {
     fn opening(layout: &Layout, seed: u64) -> Self {
-        Self { desk: Desk::opening(layout, seed), dragged: BTreeSet::new() }
+        Self { desk: Desk::opening(layout, seed), dragged: BTreeSet::new(), has_undone: false }
     }
 
     /// Adds what they take past other things on purpose to `dragged`.
@@ -187,6 +189,7 @@ impl Person {
             }
             5..8 => {
                 dragged.extend(self.dragged.iter().cloned());
+                self.has_undone = true;
                 desk.run(["undo", "undo", "redo"].choose(random)?);
             }
             8..11 => {
@@ -221,7 +224,7 @@ fn either_a_problem_is_listed_or_lengths_and_order_are_as_they_were_made() {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let start = if seed % 2 == 0 { Desk::with_main().0 } else { Desk::new(&OLD_PLANT) };
         let (mut sound, mut before) = (start.host.layout.clone(), places(&start));
-        let mut apart = gaps(&start, &before);
+        let (mut apart, mut met) = (gaps(&start, &before), BTreeSet::new());
         let mut people = [2, 3].map(|seed| Person::opening(&sound, seed));
         for step in 0..50 {
             let (mut dragged, acting) =
@@ -230,6 +233,7 @@ fn either_a_problem_is_listed_or_lengths_and_order_are_as_they_were_made() {
                 let host = &mut people[who].desk.host;
                 (host.now_us, host.states_in_full) = ((2 * step + turn + 1) * 1_000_000, true);
                 host.has_roots = seed % 3 > 0 || step > 20;
+                people[who].has_undone = false;
                 people[who].act(&mut random, &mut dragged);
             }
             let is_sound = meet(&mut people);
@@ -247,6 +251,10 @@ fn either_a_problem_is_listed_or_lengths_and_order_are_as_they_were_made() {
             }
             let (desk, after) = (&people[0].desk, places(&people[0].desk));
             let gaps = gaps(desk, &after);
+            // To undo the stretch that brought two together parts them again.
+            let has_undone = !is_sound || acting.iter().any(|&who| people[who].has_undone);
+            met.extend(apart.iter().filter(|it| *it.1 > 5.0).map(|it| it.0.clone()));
+            apart.retain(|pair, _| !(has_undone && met.contains(pair)));
             let counts = measure(desk).and_then(|lengths| {
                 Ok((lengths, compare(&before, &after, &dragged)?, count_touching(&apart, &gaps, &dragged)?))
             });
