@@ -104,7 +104,8 @@ async fn restart_one(
         let answer = request.send().await.with_context(|| format!("cannot restart {name}"))?;
         match (answer.status(), message_in(answer.text().await?)) {
             (StatusCode::OK, _) => break,
-            (StatusCode::LOCKED | StatusCode::SERVICE_UNAVAILABLE, awaited) => {
+            // A server that comes to rest while it is asked for leave gives no answer.
+            (status, awaited) if status == StatusCode::LOCKED || status.is_server_error() => {
                 progress.pause(format!("before {name}, waiting for {awaited}")).await
             }
             (_, refusal) => bail!("{name} refused: {refusal}"),
@@ -128,4 +129,41 @@ async fn run_of(connector: &Connector, machine: &ListedMachine) -> Result<Machin
         connector.at(&machine.address).root().get("machine/restart").timeout(CALL_TIMEOUT).send().await?;
     ensure!(answer.status().is_success(), message_in(answer.text().await?));
     Ok(answer.json().await?)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::AtomicU32;
+    use std::sync::atomic::Ordering::SeqCst;
+
+    use axum::extract::State;
+    use axum::routing::get;
+    use axum::{Json, Router};
+    use serde_json::{from_value, json};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_machine_is_asked_again_if_a_server_came_to_rest_while_it_was_asked_for_leave() {
+        let show = async |State(asked): State<Arc<AtomicU32>>| {
+            Json(MachineRun { run: asked.load(SeqCst) / 2, version: "0".into(), level: Level::own() })
+        };
+        let restart = async |State(asked): State<Arc<AtomicU32>>| match asked.fetch_add(1, SeqCst) {
+            0 => StatusCode::BAD_GATEWAY,
+            _ => StatusCode::OK,
+        };
+        let routes = Router::new().route("/machine/restart", get(show).post(restart));
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        tokio::spawn(axum::serve(listener, routes.with_state(Arc::default())).into_future());
+
+        let file = from_value(json!({"cluster": "c", "layout": "main", "secret": "s", "nodes": []})).unwrap();
+        let machine = json!({
+            "name": "a-1", "site": "a", "address": address, "duty": "working", "has_joined": true,
+            "layouts": [], "awake": [],
+        });
+        let (connector, machine) = (Connector::new(&file).unwrap(), from_value(machine).unwrap());
+        assert_eq!(restart_one(&connector, &machine, 0, &mut Progress::default()).await.unwrap().run, 1);
+    }
 }
