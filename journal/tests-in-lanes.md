@@ -35,7 +35,7 @@ already spreads over every core and merges its tallies. It only had to run besid
 
 **The browser's files are not split.** That was the plan too. The lane is bound by its total, and no one test is over a minute.
 
-**Priority, and not a quiet period.** All that only computes runs at niceness 12 or 19. My first choice was 5 for the unit tests, which
+**Priority, and at first no quiet period.** All that only computes runs at niceness 12 or 19. My first choice was 5 for the unit tests, which
 is ahead of the work that servers do at 10. I also put the planted build at 19, where 160 threads of seeds starved it, and it ended last.
 
 **One rule for ports, and not a range for each lane.** Ranges would not have kept two tests of one lane apart. `loft up` already
@@ -45,6 +45,24 @@ and hoped, and two tests bound port 0 and let go. Now all claim.
 **Two tests failed only under load.** `loft cluster add-relay` gave up when no server had answered in 3 s, though other calls
 wait 15. It now waits that long for a first answer, and still only 3 s for the slower ones. And at a load of 400, a relay lost its server and
 sent its copies away, as it should. The flood test's bare socket then waited for ever, where a client would have sent again. Now it does, and checks that it was refused only once.
+
+## A quiet period after all
+
+With 446 tests on processes and 309 in Chromium, two runs in a row on a fresh machine each failed in one test, which had passed in every run of ours.
+Priority shares out neither disks nor the scheduler's latency, and the load was 200 to 300. So those lanes now wait for all that builds or computes, but for the models, whose long tail left room for them anyway.
+
+That makes a rare race rarer, and does not remove it. To find the second, `an_upgrade_raises_the_layouts_that_rest_or_are_archived`:
+
+| tried | failed |
+|---|--:|
+| the test again, at a load of 60 to 90, with and without priority | 0 of about 560 |
+| 430 restarts of machines whose layouts kept waking and resting | 0 |
+| every `fsync` stalled for up to 1.5 s in each 5 s, which was our first guess | 0 of 120 |
+| **a preloaded library that sleeps up to 0.4 s at one `send`, `recv`, `writev` or `connect` in 150** | 6 of 120 |
+
+It was a bug. A server that came to rest while its machine asked it for leave gave no answer, and `loft cluster upgrade` took that for a refusal. It now asks again.
+**Load does not find such races, and threads that stall by themselves do:** load slows both sides alike. One stall in 600 calls, over the whole lane, failed that test at once, and two more.
+A flood was no flood, since its sender made a call for each frame. The other has 104 copies on two threads, which were then hardly ever awake.
 
 ## The thresholds
 

@@ -4,6 +4,7 @@ logs=$target/test-logs
 # With fewer cores, lanes take turns.
 CORES_FOR_LANES=8
 CLOSING_LINES='^test result: .* [1-9][0-9]* passed|^ *Summary \[|^ℹ (tests|pass|fail) '
+CAUSES='panicked at|^✖ |^error|^did not show|^Traceback'
 
 # step NAME COMMAND...: prints the runner's closing lines, or after a failure all the output. The lane goes on.
 step() {
@@ -23,6 +24,7 @@ step() {
             echo "FAILED  $name ($((SECONDS - started)) s, at $SECONDS s)"
             cat "$log"
             echo "FAILED  $name: see $log" | tee -a "$logs/failed"
+            grep -aE -A2 -m6 --no-group-separator "$CAUSES" "$log" | cut -c1-400 | sed 's/^ */            /' >>"$logs/failed"
         fi
     } 9>"$logs/printing"
     return $status
@@ -47,6 +49,12 @@ give_way() {
     renice --priority "$1" --pid $BASHPID >/dev/null
 }
 
+# after LANE...: waits until those of them that are running have ended.
+after() {
+    local lane
+    for lane; do flock --shared "$logs/$lane.running" true; done
+}
+
 end_lanes() {
     local group
     for group in $(jobs -p); do kill -- "-$group"; done
@@ -55,7 +63,7 @@ end_lanes() {
 
 # run_lanes LANE... -- CHOSEN...
 run_lanes() {
-    local all=() lane
+    local all=() lane running
     while [ "$1" != -- ]; do
         all+=("$1")
         shift
@@ -71,10 +79,17 @@ run_lanes() {
     set -m
     trap end_lanes INT TERM HUP
     for lane; do
+        exec {running}>"$logs/$lane.running"
+        flock "$running"
         (
-            "lane_$lane"
-            touch "$logs/$lane.ended"
+            (
+                exec {running}>&-
+                "lane_$lane"
+                touch "$logs/$lane.ended"
+            )
+            flock --unlock "$running"
         ) </dev/null &
+        exec {running}>&-
         [ "$cores" -ge $CORES_FOR_LANES ] || wait
     done
     wait

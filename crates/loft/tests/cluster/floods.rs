@@ -51,7 +51,9 @@ fn a_connection_that_does_not_wait_for_answers_is_refused_and_can_send_again() {
         let frame = |edits: &[_]| encode(&ToServer::Edits(edits.to_vec())).remove(0).into();
 
         let mut socket = connect(&node.address, &ann, writer).unwrap();
-        _ = edits.chunks(per_frame).try_for_each(|edits| socket.send(frame(edits)));
+        // A write for each frame can be slower than the node, and is then no flood.
+        _ = edits.chunks(per_frame).try_for_each(|edits| socket.write(frame(edits)));
+        _ = socket.flush();
         let said = last_words(socket);
         assert!(said.starts_with("ann is over the limit of 128 KiB or 8192 messages waiting"), "{said}");
 
