@@ -14,9 +14,9 @@ use crate::terminal::{print, printable, table};
 
 const MOST_ENDS_NAMED: usize = 8;
 
-/// Load a layout file, a draw.io drawing or a CSV part list, all or nothing, and wait until it is saved and judged.
+/// The options of every import.
 #[derive(clap::Args)]
-pub struct Args {
+struct Common {
     #[command(flatten)]
     cluster: crate::chosen::Chosen,
     /// The site to save it at [default: the first].
@@ -28,6 +28,19 @@ pub struct Args {
     /// With --output, start from this file's layout and not an empty one.
     #[arg(long, value_name = "FILE", conflicts_with = "cluster", requires = "output")]
     into: Option<PathBuf>,
+    /// For a file that is not Unicode, its encoding, such as windows-1252 or windows-1250.
+    #[arg(long, value_name = "NAME", default_value = "utf-8")]
+    encoding: Encoding,
+    /// Only say what would change.
+    #[arg(long)]
+    dry_run: bool,
+}
+
+/// Load a layout file, a draw.io drawing or a CSV part list, all or nothing, and wait until it is saved and judged.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    common: Common,
     /// For a drawing, the millimetres to one of draw.io's pixels.
     #[arg(long, value_name = "MM", default_value = "1")]
     scale: Scale,
@@ -37,9 +50,6 @@ pub struct Args {
     /// For a drawing, add another copy of pages that the layout has already.
     #[arg(long)]
     again: bool,
-    /// For a file that is not Unicode, its encoding, such as windows-1252 or windows-1250.
-    #[arg(long, value_name = "NAME", default_value = "utf-8")]
-    encoding: Encoding,
     /// For a part list, also make the changes that clash with what others have changed since its export.
     #[arg(long)]
     overwrite: bool,
@@ -52,18 +62,12 @@ pub struct Args {
     /// Declare open the new pipes' ends and fittings that are joined to nothing, so that they are no problems.
     #[arg(long)]
     declare_open: bool,
-    /// Only say what would change.
-    #[arg(long)]
-    dry_run: bool,
     /// At a terminal, make a part list's changes without asking.
     #[arg(long, short, conflicts_with = "dry_run")]
     yes: bool,
     /// A layout file (.jsonl), a drawing (.drawio, .xml, .drawio.svg, .drawio.png) or a part list (.csv, .tsv).
     #[arg(value_name = "FILE")]
     file: PathBuf,
-    /// The specification that the file is.
-    #[arg(skip)]
-    spec: Option<String>,
 }
 
 /// Make a CSV list, with a row for each bore, the specification with a name. It replaces any of that name
@@ -75,68 +79,30 @@ pub struct SpecArgs {
     #[arg(value_name = "FILE.csv")]
     file: PathBuf,
     #[command(flatten)]
-    cluster: crate::chosen::Chosen,
-    /// The site to save it at [default: the first]
-    #[arg(long, value_name = "NAME", conflicts_with = "output")]
-    site: Option<String>,
-    /// Use no cluster, and write a layout file that has it
-    #[arg(long, short, value_name = "FILE", conflicts_with = "cluster")]
-    output: Option<PathBuf>,
-    /// With --output, start from this file's layout and not an empty one
-    #[arg(long, value_name = "FILE", conflicts_with = "cluster", requires = "output")]
-    into: Option<PathBuf>,
-    /// For a file that is not Unicode, its encoding, such as windows-1252
-    #[arg(long, value_name = "NAME", default_value = "utf-8")]
-    encoding: Encoding,
-    /// Only say what would change
-    #[arg(long)]
-    dry_run: bool,
-}
-
-impl From<SpecArgs> for Args {
-    fn from(SpecArgs { name, file, cluster, site, output, into, encoding, dry_run }: SpecArgs) -> Self {
-        let (scale, at, again, overwrite, take, leave, declare_open) = Default::default();
-        let (spec, yes) = (Some(name), true);
-        Self {
-            cluster,
-            site,
-            output,
-            into,
-            scale,
-            at,
-            again,
-            encoding,
-            overwrite,
-            take,
-            leave,
-            declare_open,
-            dry_run,
-            yes,
-            file,
-            spec,
-        }
-    }
+    common: Common,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
+    let Args { common, scale, at, again, overwrite, take, leave, declare_open, yes, file } = args;
+    let options = ImportOptions { scale, at, again, encoding: common.encoding, overwrite };
+    let choices = Choices { take: take.unwrap_or_default(), leave: leave.unwrap_or_default() };
+    carry_out(common, yes, || {
+        let import = Import::read_with(&file, options, progress::shown())?;
+        Ok(import.choosing(choices.clone()).declaring_open(declare_open))
+    })
+}
+
+pub fn run_for_spec(SpecArgs { name, file, common }: SpecArgs) -> Result<ExitCode> {
+    let encoding = common.encoding;
+    carry_out(common, true, || Import::read_spec(&file, &name, encoding))
+}
+
+fn carry_out(args: Common, yes: bool, read: impl Fn() -> Result<Import>) -> Result<ExitCode> {
     let cluster = args.output.is_none().then(|| args.cluster.find_now()).transpose()?;
-    let Args { declare_open, scale, at, again, encoding, overwrite, .. } = args;
-    let choices = Choices { take: args.take.unwrap_or_default(), leave: args.leave.unwrap_or_default() };
-    let read = || {
-        if let Some(name) = &args.spec {
-            return Import::read_spec(&args.file, name, encoding);
-        }
-        Import::read_with(
-            &args.file,
-            ImportOptions { scale, at, again, encoding, overwrite },
-            progress::shown(),
-        )
-        .map(|it| it.choosing(choices.clone()).declaring_open(declare_open))
-    };
     let (mut import, mut shown, mut written) = (read()?, None, ExitCode::SUCCESS);
     let imported = if let Some(cluster) = cluster {
         let (site, runtime) = (args.site.as_deref().unwrap_or(cluster.sites()[0]), crate::client::runtime()?);
-        if args.dry_run || import.is_list() && !args.yes && stdin().is_terminal() {
+        if args.dry_run || import.is_list() && !yes && stdin().is_terminal() {
             let Imported { report: preview, is_unchecked, .. } =
                 runtime.block_on(import.preview_at(&cluster, site))?;
             written = checked(is_unchecked);

@@ -53,7 +53,7 @@ pub struct TurnOn {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     match args.verb {
-        Verb::Import(args) => crate::import::run(args.into()),
+        Verb::Import(args) => crate::import::run_for_spec(args),
         Verb::List { target, json } => list(target, json),
         Verb::Export { name, target, output } => {
             let file = fetch(target, &name)?;
