@@ -1237,19 +1237,6 @@ paths:
               schema: { type: object, required: [user], properties: { user: { type: string } } }
         default: { $ref: "#/components/responses/Refused" }
 
-  /forget-hidden:
-    post:
-      operationId: forgetHidden
-      summary: Rewrite the hidden values from before the layout's history
-      description: For a restored layout that 0.4.0 had made from a release. Needs the administrator role, and level 8.
-      parameters:
-        - $ref: "#/components/parameters/timeout"
-      responses:
-        "200":
-          description: The number of attributes. Nothing that shows has changed.
-          content: { "application/json": { schema: { type: integer } } }
-        default: { $ref: "#/components/responses/Refused" }
-
   /backup:
     get:
       operationId: getBackup

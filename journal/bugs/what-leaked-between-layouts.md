@@ -42,6 +42,9 @@ The state cannot tell a write that the release hid from one that the sister's ow
 While a definition awaits its verdict nothing is listed, since a rejection must show the old write again.
 
 **Which layouts.** The directory drops a layout's source once it is placed. But a sister's seed stands for one batch, and its register has neither a later sister's time nor a restore's mark.
-A layout that 0.4.0 restored beside others, from a backup with at most one part of history, looks the same. If its history has forgotten anything it gets an erratum too, which changes only its digest. A restored sister cannot be told, and has a command.
+A layout that 0.4.0 restored beside others, from a backup with at most one part of history, looks the same. If its history has forgotten anything it gets an erratum too, which changes only its digest. A restored sister could not be told, and had a command.
+
+The command went when the question was turned round: which layouts are known to be no such sister? One that began with nothing has no seed, and its backup says so. One whose history reaches back to its beginning inherited nothing. Each gets a mark, which backups carry, so that later forgetting does not count.
+Any other gets the erratum once. That still takes in a layout which an earlier release restored, and whose history has since forgotten something: what a history keeps of forgotten edits is just what a sister's begins with.
 
 **Tests.** `layout/tests/unshown.rs` merges two sites' errata and a third's edits in any order, by edit, patch and snapshot, and edits a rewritten layout beside its original. `yard/secrets.rs` and the stored sample run real servers.

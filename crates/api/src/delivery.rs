@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use axum::http::StatusCode;
 use loft_authoring::{
     Authored, Authoring, Delivery, LOAD_WEIGHT, Next, Share, Sweeper, has_unrecorded_order,
 };
@@ -128,15 +127,9 @@ impl Live {
         Ok(Some(next))
     }
 
-    /// Gives the hidden writes and keeps from up to a time the values that show, by errata. Says for how many attributes.
+    /// Gives the hidden writes and keeps from up to a time the values that show, by errata, which need level 8.
+    /// Says for how many attributes.
     pub async fn forget_hidden(&self, until_us: u64) -> Result<usize, Problem> {
-        if !self.read(|layout| layout.raw().may_record_ranks()).await? {
-            return Err(Problem::new(
-                StatusCode::CONFLICT,
-                "level",
-                "this needs level 8: upgrade the cluster first",
-            ));
-        }
         let mut total = 0;
         loop {
             self.sync().await?;

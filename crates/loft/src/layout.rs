@@ -10,11 +10,8 @@ use loft_cluster::ClusterFile;
 use loft_directory::{Change, Source};
 use loft_node::ListedLayouts;
 
-use crate::activity::TIMEOUT_MS;
-use crate::chosen::Chosen;
 use crate::directory::{call, change};
 use crate::init::parse_name;
-use crate::remote::Remote;
 use crate::terminal::{exit_status, print_table};
 
 /// Create, list, rename, archive and delete layouts
@@ -79,11 +76,6 @@ enum Command {
         /// The layout
         layout: String,
     },
-    /// Rewrites the hidden values in a restored layout that 0.4.0 had made from a release. Nothing that shows changes
-    ForgetHidden {
-        /// The layout
-        layout: String,
-    },
     /// Deletes an archived layout from every machine, with its releases and history. Its names are never used again
     Delete {
         /// The layout
@@ -120,7 +112,6 @@ pub async fn run(args: Args) -> Result<ExitCode> {
             ),
             Change::SetSites { layout, sites, servers },
         ),
-        Command::ForgetHidden { layout } => return forget_hidden(args.cluster, layout).await,
         Command::Archive { layout } => return archive(&cluster, layout).await,
         Command::Unarchive { layout } => {
             (format!("{layout} can be edited."), Change::UnarchiveLayout { layout })
@@ -147,14 +138,6 @@ async fn archive(cluster: &ClusterFile, layout: String) -> Result<ExitCode> {
         None => eprintln!("{layout} can only be read."),
     }
     Ok(exit_status(made["warning"].is_null()))
-}
-
-async fn forget_hidden(cluster: PathBuf, layout: String) -> Result<ExitCode> {
-    let remote = Remote::open(Chosen { cluster, layout: Some(layout) }.find().await?, None).await?;
-    let asking = remote.call(|node| node.post("forget-hidden").query(&[("timeout_ms", TIMEOUT_MS)]));
-    let count: usize = asking.await?.json().await?;
-    writeln!(stdout(), "Hidden values rewritten: {count}")?;
-    Ok(ExitCode::SUCCESS)
 }
 
 async fn list(cluster: &ClusterFile, json: bool) -> Result<ExitCode> {

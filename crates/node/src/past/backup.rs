@@ -33,7 +33,9 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use super::rewinding::read_log;
-use super::{absence, aside, cabinet, catch_up, disk_problem, inspect, inspect_until, releases, upgrade};
+use super::{
+    absence, aside, cabinet, catch_up, disk_problem, inspect, inspect_until, releases, sister, upgrade,
+};
 use crate::inbox::Input;
 use crate::members::identity;
 use crate::process::Node;
@@ -62,6 +64,9 @@ async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Respons
     let (here, there) = (node.clone(), stores.clone());
     let flush = move || here.past.shown.empty_into(&there.history).and_then(|()| there.history.flush());
     node.past.with_history(flush).await.map_err(disk_problem)?;
+    // Read before the layout, it is not of an erratum which that lacks.
+    let is_bare =
+        inspect(&node, |it| it.register().is_some_and(|it| sister::doubtful_seed(it).is_none())).await?;
     let found = match &call.without[..] {
         [] => None,
         sites => Some(call.in_time("the other sites to answer", absence::seek(&node, sites)).await?),
@@ -129,7 +134,7 @@ async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Respons
         IMPORTS_KEY,
         upgrade::KEY,
         crate::open_ends::KEY,
-        super::sister::KEY,
+        sister::KEY,
     ];
     let deleted = register.under("").filter(|(key, it)| Directory::is_deleted_entry(key, &it.value));
     let records = areas.into_iter().flat_map(|it| register.under(it)).chain(deleted);
@@ -142,6 +147,7 @@ async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Respons
         .into_backup(&node.gate.guarded().scope)
         .map(|(key, value)| (key, value.into()))
         .chain(records)
+        .chain(is_bare.then(sister::forgotten))
         .chain([(Manifest::RECORD_KEY.into(), Default::default())])
         .chain(absence.map(|it| {
             (Manifest::ABSENCE_KEY.into(), serde_json::to_vec(&it).expect("it is plain data").into())
@@ -317,7 +323,10 @@ impl Restore {
         }
         let records =
             register.iter().filter(|(key, _)| is_first || !key.starts_with(loft_access::Users::PREFIX));
-        let records = records.cloned().chain([super::restores::unmarked()]);
+        // An earlier release's backup does not say so, but a layout that began with nothing is no sister.
+        let says = |wanted: &str| register.iter().any(|(key, _)| key == wanted);
+        let bare = Some(sister::forgotten()).filter(|(key, _)| !says(Seed::KEY) && !says(key));
+        let records = records.cloned().chain([super::restores::unmarked()]).chain(bare);
         let seed = Seed::new(backup.id(), batches, &layout, record, records).map_err(anyhow::Error::msg)?;
         Ok(Self { backup, layout, seed, is_first })
     }

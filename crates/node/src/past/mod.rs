@@ -172,12 +172,7 @@ pub(crate) fn start(node: &Arc<Node>) -> Router {
     tokio::spawn(upkeep::keep_releases(node.clone()));
     tokio::spawn(sister::forget_once(node.clone()));
     let routes = history::routes().merge(releases::routes()).merge(backup::routes()).merge(writers::routes());
-    routes
-        .merge(activity::routes())
-        .merge(plans::routes())
-        .merge(bills::routes())
-        .merge(sister::routes())
-        .with_state(node.clone())
+    routes.merge(activity::routes()).merge(plans::routes()).merge(bills::routes()).with_state(node.clone())
 }
 
 /// Waits for what a read's `after` and `sync` ask for.

@@ -8,7 +8,7 @@ use loft_server::{Register, RegisterError};
 use crate::process::Node;
 
 /// No backup takes it along.
-pub(super) const KEY: &str = "restore/mark";
+const KEY: &str = "restore/mark";
 
 /// What a restored register begins with.
 pub(super) fn unmarked() -> (String, Bytes) {

@@ -5,26 +5,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use axum::extract::State;
-use axum::routing::post;
-use axum::{Json, Router};
-use loft_access::{Role, Scope};
-use loft_api::{Call, Problem};
+use bytes::Bytes;
+use loft_api::Problem;
 use loft_cluster::ClusterFile;
 use loft_history::{History, Limits};
 use loft_layout::{Edit, Layout, Op, Ruling, Writer};
 use loft_record::Record;
-use loft_server::{Register, RegisterError, Seed, Server};
+use loft_server::{Register, RegisterError, Seed};
 use loft_store::{Folder, Store};
-use loft_wire::StreamId;
+use loft_wire::{StreamId, Vector};
 
-use super::{inspect, restores};
+use super::inspect;
 use crate::members::identity;
 use crate::process::Node;
 
 /// Where the register has the time of the last edit that came with the release. A backup takes that along.
 pub(super) const KEY: &str = "sister/inherited-until";
-/// Where the register says that a sister which began with hidden values has forgotten them.
+/// Where the register says that the layout holds none of another's hidden values. A backup takes that along too.
 const FORGOTTEN_KEY: &str = "upgrade/hidden-values";
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -69,38 +66,33 @@ fn thawed(mut layout: Layout) -> Layout {
     layout
 }
 
-pub(super) fn routes() -> Router<Arc<Node>> {
-    Router::new().route("/layouts/{layout}/forget-hidden", post(forget_on_request))
+/// The record which says so.
+pub(super) fn forgotten() -> (String, Bytes) {
+    (FORGOTTEN_KEY.into(), "true".into())
 }
 
-async fn forget_on_request(call: Call, State(node): State<Arc<Node>>) -> Result<Json<usize>, Problem> {
-    call.user.require(Role::Administrator)?;
-    call.finish_query()?;
-    if node.gate.guarded().is_archived {
-        return Err(loft_access::Denied::Forbidden("the layout is archived".into()).into());
-    }
-    Ok(Json(call.in_time("the values to be rewritten", forget_inherited(&node)).await?.unwrap_or(0)))
+/// The id of the layout's seed, unless it is known to hold no inherited hidden values. One that began with nothing has no seed.
+/// A restore gives a new one, so only its history tells a restored sister.
+pub(super) fn doubtful_seed(register: &Register) -> Option<u64> {
+    Seed::id_in(register).filter(|_| [KEY, FORGOTTEN_KEY].iter().all(|key| register.get(key).is_none()))
 }
 
-/// What a sister has inherited is from before its history. `None` if nothing is.
-async fn forget_inherited(node: &Arc<Node>) -> Result<Option<usize>, Problem> {
-    let Some(until_us) = node.past.stores()?.history.forgotten_us() else { return Ok(None) };
-    crate::live::of(node).forget_hidden(until_us).await.map(Some)
-}
-
-/// In a sister that began with hidden values, runs until the arbiter has rewritten them.
+/// In a layout that may have begun with hidden values, runs until the arbiter has seen to that.
 pub(super) async fn forget_once(node: Arc<Node>) {
-    while node.gate.guarded().scope != Scope::First {
-        match inspect(&node, |server| (holds_hidden_values(server), server.is_arbiter())).await {
-            Ok((false, _)) => return,
-            Ok((true, true)) if !node.gate.guarded().is_archived => {
-                if let Ok(Some(count)) = forget_inherited(&node).await {
-                    tracing::info!("rewrote {count} hidden values that came with the layout's release");
-                    let done = |it: &Register| {
-                        Ok::<_, RegisterError>(vec![it.replacing(FORGOTTEN_KEY, Some("true".into()))])
-                    };
-                    _ = node.register.update(done).await;
-                }
+    loop {
+        let look = inspect(&node, |server| {
+            let stream = |run| StreamId { server: 0, run };
+            let seed = doubtful_seed(server.register()?).map(stream).map(|stream| {
+                let mut seed = Vector::default();
+                seed.advance(stream, server.extent().0.get(stream));
+                seed
+            });
+            Some((seed, server.is_arbiter()))
+        });
+        match look.await {
+            Ok(Some((None, _))) => return,
+            Ok(Some((Some(seed), true))) if !node.gate.guarded().is_archived => {
+                _ = forget_inherited(&node, &seed).await
             }
             _ => {}
         }
@@ -108,11 +100,23 @@ pub(super) async fn forget_once(node: Arc<Node>) {
     }
 }
 
-/// A restore's seed stands for a batch for each part of its history, and since 0.5.0 it has a mark.
-fn holds_hidden_values(server: &Server) -> bool {
-    server.register().is_some_and(|register| {
-        let is_one_batch = |run| server.extent().0.get(StreamId { server: 0, run }) == 1;
-        Seed::id_in(register).is_some_and(is_one_batch)
-            && [KEY, FORGOTTEN_KEY, restores::KEY].iter().all(|key| register.get(key).is_none())
-    })
+/// What a sister has inherited is from before its history. This needs level 8, and the history's beginning.
+async fn forget_inherited(node: &Arc<Node>, seed: &Vector) -> Result<(), Problem> {
+    let (live, stores) = (crate::live::of(node), node.past.stores()?);
+    if !live.read(|layout| layout.raw().may_record_ranks()).await? {
+        return Ok(());
+    }
+    let has_beginning = stores.history.missing(seed).is_empty();
+    match stores.history.forgotten_us() {
+        Some(until_us) => {
+            let count = live.forget_hidden(until_us).await?;
+            tracing::info!("rewrote {count} hidden values from before the layout's history");
+        }
+        None if has_beginning => {}
+        None => return Ok(()),
+    }
+    let (key, value) = forgotten();
+    let done = |it: &Register| Ok::<_, RegisterError>(vec![it.replacing(&key, Some(value.clone()))]);
+    _ = node.register.update(done).await;
+    Ok(())
 }

@@ -427,19 +427,27 @@ fn the_export_of_a_part_that_0_4_0_released_keeps_its_bytes_and_names_the_fittin
 /// `A.part` follows `B.part`, and the first ship had given it another text.
 #[test]
 fn a_sister_that_0_4_0_made_holds_nothing_that_its_release_did_not_show() {
+    let holds_it = |snapshot: &[u8]| String::from_utf8_lossy(snapshot).contains("Of the first ship");
     let cluster = TEAMWORK.new_cluster("--restore", "sister.loftbackup");
-    let holds_it = |file: &str| {
-        run(&cluster, &format!("backup create {file}"));
-        let snapshot = Backup::open(&beside(&cluster, file)).unwrap().layout().unwrap().snapshot();
-        String::from_utf8_lossy(&snapshot).contains("Of the first ship")
-    };
+    let in_backup = |file: PathBuf| holds_it(&Backup::open(&file).unwrap().layout().unwrap().snapshot());
+    assert!(in_backup(TEAMWORK.path("sister.loftbackup")));
     let (mut copy, export) = (cluster.copy("a"), run(&cluster, "export"));
-    assert!(holds_it("old.loftbackup"));
-    for count in [1, 0] {
-        assert_eq!(run(&cluster, "layout forget-hidden main"), format!("Hidden values rewritten: {count}\n"));
-    }
-    assert!(!holds_it("new.loftbackup"), "it holds a hidden value");
+    eventually("the hidden value is gone", || !holds_it(&Api::at(&cluster, "a-1").bytes("snapshot")));
+    run(&cluster, "backup create new.loftbackup");
+    assert!(!in_backup(beside(&cluster, "new.loftbackup")));
     assert_eq!(copy.sync().get("A.part"), "KW-7");
     assert_eq!(run(&cluster, "export"), export);
     assert_converged(&mut [copy, cluster.copy("a")]);
+}
+
+/// Its history may one day forget its beginning, and then look like a sister's.
+#[test]
+fn a_restored_layout_that_was_no_sister_says_so_in_its_backups() {
+    let cluster = TEAMWORK.new_cluster("--restore", "main.loftbackup");
+    let is_marked = |file: PathBuf| {
+        Backup::open(&file).unwrap().manifest.register.iter().any(|(key, _)| key == "upgrade/hidden-values")
+    };
+    run(&cluster, "backup create new.loftbackup");
+    assert!(!is_marked(TEAMWORK.path("main.loftbackup")) && is_marked(beside(&cluster, "new.loftbackup")));
+    assert!(!cluster.log("a-1").contains("hidden values"));
 }

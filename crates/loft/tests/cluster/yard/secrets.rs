@@ -3,7 +3,7 @@
 use rustix::process::Signal;
 use serde_json::json;
 
-use super::{api, assert_refused, copy, run};
+use super::{api, copy, run};
 use crate::harness::{Api, Cluster, assert_converged, eventually};
 
 fn add(cluster: &Cluster, user: &str, role: &str, layout: &str) -> Api {
@@ -59,9 +59,6 @@ fn a_sister_that_began_as_in_0_4_0_forgets_its_hidden_values_by_itself() {
     early.save(json!({"op": "remove", "constraint": "c"}));
     assert_eq!(early.sync().get("B.part"), "KW-1");
     assert_converged(&mut [early, copy(&file, "sister", "a")]);
-
-    assert_refused(&cluster.dir().join("supplier.json"), "layout forget-hidden sister", "administrator");
-    assert_eq!(run(&file, "layout forget-hidden main"), "Hidden values rewritten: 0\n");
     assert!(holds(&buyer, "snapshot", "NAVY"));
 }
 
