@@ -38,3 +38,34 @@ scenario("imports a specification, and cuts a pipe with a riser by it", { layout
     ["90° elbow76", "pipe921.75", "pipe999.25"],
   );
 });
+
+const withRow = [
+  { ...layout[0], spec: "CS", start_open: "open", end_open: "open" },
+  { shape: "spec/CS/50", kind: "spec_row", spec_stock: 6000 },
+];
+
+scenario("asks before it restores a pipe without its changed row", { layout: withRow }, async (scene) => {
+  const { ann, cluster } = scene;
+  cluster.command("release", "create", "r1");
+  const values = { "P.x2": 800, "'spec/CS/50'.spec_stock": 500 };
+  await (await cluster.native(0)).ask({ op: "set", values }, "saved");
+  await ann.has(values);
+  await ann.select("P");
+  await ann.choose("releases");
+  await ann.the("release-restore").click();
+  await ann.says(
+    "plan-question",
+    /P would not be cut as in the release: spec\/CS\/50 has stock 500, and had 6000/,
+  );
+  await ann.says("plan-confirm", /anyway/);
+
+  await ann.the("plan-close").click();
+  await ann.press("Escape");
+  await ann.the("filter-open").click();
+  await ann.enter("filter-query", "id = P or kind = spec_row");
+  await ann.says("filter-summary", /^\d shape/);
+  await ann.choose("releases");
+  await ann.the("release-restore").click();
+  await ann.the("plan-confirm").click();
+  await ann.has({ "P.x2": 700, "'spec/CS/50'.spec_stock": 6000 });
+});

@@ -12,6 +12,7 @@ mod meet;
 mod part;
 mod plan;
 mod restore;
+mod rows;
 mod sister;
 mod trial;
 

@@ -1,12 +1,13 @@
 //! Bringing some shapes back to a release.
 
 use loft_layout::{Layout, Piece};
+use loft_piping::spec::ROW_KIND;
 use loft_query::Query;
 use rustc_hash::FxHashSet;
 
 use crate::between::pairs;
 use crate::part::Part;
-use crate::{Change, Difference, Plan, Setting};
+use crate::{Change, Difference, Plan, Setting, rows};
 
 /// Which shapes are to be restored.
 #[derive(serde::Deserialize)]
@@ -20,7 +21,7 @@ pub enum Choice {
 
 impl Plan {
     /// For the chosen shapes in the `part` that was released, if there are any. It asks before it deletes one that has been
-    /// made since, or cuts a new tie to the rest of the layout.
+    /// made since, cuts a new tie to the rest of the layout, or parts pipes from the rows that they are cut by.
     pub fn restoring(now: &Layout, release: &Layout, choice: &Choice, part: Option<&Query>) -> Option<Self> {
         let mut pairs = pairs(now, release, |layout| match choice {
             Choice::Where(query) => query.shapes(layout).collect(),
@@ -29,7 +30,15 @@ impl Plan {
             }
         });
         let mut unplaced = None;
-        if let Some(part) = part.map(|query| Part::of(query, release, now)) {
+        if let Some(mut part) = part.map(|query| Part::of(query, release, now)) {
+            // As in its file, a part has the rows that its pipes are cut by.
+            if pairs.iter().any(|it| it[1].is_some_and(|it| it.kind() == ROW_KIND)) {
+                let rows = rows::cutting(
+                    release,
+                    release.shapes().filter(|it| part.released.contains(&it.origin())),
+                );
+                part.released.extend(rows.values().map(|(row, _)| row.shape.origin()));
+            }
             let others = Vec::from_iter(pairs.extract_if(.., |pair| match *pair {
                 [_, Some(released)] => !part.released.contains(&released.origin()),
                 [new, None] => !new.is_some_and(|it| part.takes_in(it)),
@@ -59,11 +68,10 @@ impl Plan {
             };
             is_new.then(|| "is not in the release".into())
         };
-        Some(
-            difference.fit(
-                now,
-                Setting { work_since, kept: Vec::new(), questions: Vec::new(), whole: chosen.clone() },
-            ),
-        )
+        let setting = Setting { work_since, kept: Vec::new(), questions: Vec::new(), whole: chosen.clone() };
+        let (mut plan, after) = difference.fit_with_result(now, setting);
+        plan.questions.extend(rows::questions([release, now, &after], &chosen));
+        plan.questions.sort_by_key(|it| it.doubt);
+        Some(plan)
     }
 }
