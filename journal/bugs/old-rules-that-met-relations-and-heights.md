@@ -4,7 +4,7 @@ A walk through [relations](../../docs/relations.md) and [fabrication](../../docs
 
 | seen | the older rule | now |
 |---|---|---|
-| After a thaw, each row "has no width", and no release can be made | A size of 0 counts once it has been written, and a thaw writes what was frozen | A row is never flat. A shape that never had a size still is, which the README lists |
+| After a thaw, each row "has no width", and no release can be made | A size of 0 counts once it has been written, and a thaw writes what was frozen | A row is never flat. A thaw's write gives no size |
 | A leg 300 mm off its pipe was not listed, so accepting the broken total released it | A broken check on two shapes speaks for their other problems | A relation does not |
 | A valve halfway up a riser closed both its ends | Only a pipe has a height, and the drawing has the valve over both | A riser's end must be within the fitting's length |
 | Flanges against a valve, on a fall of 15°, had pieces of 1.591 mm and four more welds between | A symbol keeps its middle and its length, so neighbours part along a slope | A `joint` problem |
@@ -12,6 +12,10 @@ A walk through [relations](../../docs/relations.md) and [fabrication](../../docs
 Closing up the flanges on such a fall would be better than a problem. It needs a rule for which of a row of fittings stays, and was not tried.
 
 One was new code: field welds were split at spaces too, so `1 500` was a weld at 500 and one at 1, which meant the elbow's. Only `;` parts them now.
+
+**A thaw's write replaces the one that told** whether a size was ever given. So a shape that somebody set to 0 by 0, and then froze, is now a point after the thaw, as it is after an export and import. Skipping the write would let an earlier offline write through the freeze. A second kind of thaw's write would tell them apart only for thaws to come, and was not built.
+
+**A restore knew nothing of rows.** Bringing a pipe's rows back with it would recut the rest of the ship, and leaving them recuts the pipe. Only its user knows which is meant, so either is a question, worked out from the plan's result. A release of a part did not cover its rows at all, so they could not be restored from it. It does now, as its file always has.
 
 ## Wrong guesses
 
