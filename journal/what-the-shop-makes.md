@@ -55,6 +55,17 @@ A stored layout may have `z1` or `spec` with another meaning, and a new one must
 
 An edit that brings a deleted shape back does not turn them on, or an Undo would change what an attribute means.
 
+**Files** have no such state. A release's file and all that 0.5.0 wrote cannot change, so at first they counted wherever they were imported.
+
+| option | why not |
+|---|---|
+| They count only if a line says so | Every file that somebody writes for a new layout needs a switch, and is cut flat without it |
+| Refuse a file that does not say | The same, and scripts from 0.5.0 stop |
+| An export ends with a line that says they count, and an export without it is old | `grep` or `head` of a new export drops the line, and the risers with it. Scripts meet a new kind of line |
+| **Loft writes them before `label` where they count** | Chosen. Every earlier release wrote all standard attributes first, even empty ones, and with no spaces. So each old line already says "off", with the bytes that it has, and a new release's digest covers what counts. A drawing's data does the same round `kind` |
+
+A line of somebody's own can have that form by chance, and an export can have a line added, so the majority of lines decides whose file it is. A script that rewrites an old file's lines makes it its own. Nothing can tell that from a new file, so the import says that it has turned them on.
+
 ## Heights are not tied
 
 The editor could have defined `Q.z1 = P.z2` at each joint. A ring of pipes would then close a loop on a third axis, and every stored run would need new constraints before it could be lifted. A gesture writes all the heights that must follow, in one edit. The price is that a colleague's new run can be left behind, which is a `height` problem that **Add a riser** or a second **Height** mends.

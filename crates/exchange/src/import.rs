@@ -188,15 +188,21 @@ impl Incoming {
             Content::Layout(requests, tally) if tally.has_rows && !specifications(layout).is_empty() => {
                 let new = requests.iter().filter(|(request, _)| !is_known_row(layout, request));
                 let mut counted = Tally::default();
-                counted.lacks = tally.lacks;
+                (counted.lacks, counted.meanings) = (tally.lacks, tally.meanings);
                 (new.inspect(|it| counted.count(&it.0)).collect(), counted)
             }
             Content::Layout(requests, tally) => (requests, tally),
-            Content::Drawing(drawing) => packed((drawing.fit(layout, &mut report)?, Vec::new())),
+            Content::Drawing(drawing) => {
+                let (edits, meanings) = drawing.fit(layout, &mut report)?;
+                let (requests, mut tally) = packed((edits, Vec::new()));
+                tally.meanings = meanings;
+                (requests, tally)
+            }
             Content::Spec(list) => packed((list.fit(layout, &mut report)?, Vec::new())),
             Content::Parts(list) => packed(list.fit(layout, shown.as_ref(), &choices, &mut report)?),
         };
         tally.check_room(layout.size(), limit)?;
+        tally.note_readings(layout, &mut report)?;
         tally.put_in(&mut report);
         Ok(Plan { report, requests, is_list, declare_open })
     }

@@ -69,9 +69,9 @@ pub(crate) fn read(input: impl BufRead) -> Result<(Requests, Tally), FormatError
         };
         shapes = shapes.iter().map(complete).collect();
     }
-    let mut all = Requests::from_iter(footnotes.left_off.iter().map(|&it| (Request::LeaveOff(it), None)));
+    let mut all = Requests::from_iter(footnotes.meanings.leaving_off()?.into_iter().map(|it| (it, None)));
     all.append(shapes);
     all.append(ties);
-    tally.lacks = footnotes.lacks;
+    (tally.lacks, tally.meanings) = (footnotes.lacks, footnotes.meanings);
     Ok((all, tally))
 }

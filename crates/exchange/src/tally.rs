@@ -1,8 +1,8 @@
 //! Counting what an import's requests make.
 
 use loft_editor::look::has_symbol;
-use loft_formats::{FormatError, Lack};
-use loft_layout::{Field, Request, Size, Value, shown_values};
+use loft_formats::{FormatError, Lack, Meanings};
+use loft_layout::{Field, Layout, Reading, Request, Size, Value, shown_values};
 use loft_piping::spec::ROW_KIND;
 
 use crate::{Area, Report};
@@ -19,6 +19,9 @@ pub(crate) struct Tally {
     /// Whether it has rows of specifications.
     pub has_rows: bool,
     pub lacks: Vec<Lack>,
+    /// Whether it has attributes of each reading.
+    has_names: [bool; Reading::ALL.len()],
+    pub meanings: Meanings,
 }
 
 impl Tally {
@@ -33,6 +36,8 @@ impl Tally {
                 self.further_attributes += shown_values(values).filter(|(name, _)| is_further(name)).count();
                 self.errors += values.iter().filter(|(_, value)| *value == Value::Error).count();
                 self.has_rows |= kind == ROW_KIND;
+                let readings = values.iter().filter_map(|(name, _)| Reading::of_name(name));
+                readings.for_each(|it| self.has_names[it as usize] = true);
                 self.cover((kind != ROW_KIND).then(|| area_of(kind, values)));
             }
             Request::Define { .. } | Request::Restate { .. } => self.constraints += 1,
@@ -48,6 +53,7 @@ impl Tally {
         self.checks += other.checks;
         self.errors += other.errors;
         self.has_rows |= other.has_rows;
+        self.has_names = std::array::from_fn(|at| self.has_names[at] || other.has_names[at]);
         self.misspelt_kinds.extend(other.misspelt_kinds);
         self.cover(other.area);
     }
@@ -65,6 +71,20 @@ impl Tally {
             ..before
         };
         limit.admit(before, after).map_err(|refusal| FormatError::new(refusal.message))
+    }
+
+    /// Says which of its attributes will not count in a layout, and which it turns on with no word from the file.
+    pub fn note_readings(&self, layout: &Layout, report: &mut Report) -> Result<(), FormatError> {
+        for reading in Reading::ALL.into_iter().filter(|&it| self.has_names[it as usize] && !layout.reads(it))
+        {
+            let text = match (self.meanings.count(reading)?, layout.would_read(reading)) {
+                (Some(true), true) => continue,
+                (None, true) => "attributes that count in this layout from now on",
+                _ => "attributes that do not count in this layout until they are turned on",
+            };
+            report.note(text, reading.as_str());
+        }
+        Ok(())
     }
 
     pub fn put_in(self, report: &mut Report) {

@@ -6,16 +6,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, BufRead, Write};
 
 use loft_layout::{
-    CheckView, ConstraintView, Crew, Layout, Reading, Request, ShapeView, Value, attribute_name,
-    parse_held_mm, split_attribute,
+    CheckView, ConstraintView, Crew, Layout, Request, ShapeView, Value, attribute_name, parse_held_mm,
+    split_attribute,
 };
 
 use crate::edit::{read_check, read_constraint, read_shape};
 use crate::lack::{LACKS, Lack};
+use crate::meanings::{DIVIDER, Meanings, take_counted};
 use crate::{FormatError, Lines, Object, ObjectWriter};
 
 const OUT_OF_RANGE: &str = "out_of_range";
-const LEFT_OFF: &str = "left_off";
 /// A thread writes so many lines at a time.
 const JOB_LINES: usize = 1024;
 
@@ -43,7 +43,7 @@ pub fn read_layout(input: impl BufRead) -> Result<LayoutFile, FormatError> {
     }
     shapes.edits.iter_mut().for_each(|shape| numbers.put_in(shape));
     shapes.shapes = shapes.edits.len();
-    shapes.edits.extend(numbers.left_off.iter().copied().map(Request::LeaveOff));
+    shapes.edits.extend(numbers.meanings.leaving_off()?);
     shapes.lines.resize(shapes.edits.len(), 1);
     shapes.edits.append(&mut constraints.edits);
     shapes.lines.append(&mut constraints.lines);
@@ -57,16 +57,22 @@ pub struct Footnotes {
     numbers: BTreeMap<String, i64>,
     /// The fittings that it lacks.
     pub lacks: Vec<Lack>,
-    /// What did not count in the layout that it came from.
-    pub left_off: Vec<Reading>,
+    /// What counted in the layout that it came from.
+    pub meanings: Meanings,
 }
 
 impl Footnotes {
     /// Reads one line. It keeps a footnote, and returns anything else as an edit.
     pub fn read_line(&mut self, text: &str) -> Result<Option<Request>, FormatError> {
         match Object::parse(text)? {
-            object if object.has("shape") => read_shape(object).map(Some),
-            object if object.has("constraint") => read_constraint(object).map(Some),
+            object if object.has("shape") => {
+                self.meanings.hear_shape(text, &object);
+                read_shape(object).map(Some)
+            }
+            object if object.has("constraint") => {
+                self.meanings.hear_constraint(text, &object);
+                read_constraint(object).map(Some)
+            }
             object if object.has("check") => read_check(object).map(Some),
             object if object.has(OUT_OF_RANGE) => {
                 self.numbers.extend([read_out_of_range(object)?]);
@@ -76,11 +82,7 @@ impl Footnotes {
                 self.lacks.push(Lack::read(object)?);
                 Ok(None)
             }
-            mut object if object.has(LEFT_OFF) => {
-                self.left_off
-                    .push(object.require(LEFT_OFF, Object::take_str)?.parse().map_err(FormatError::new)?);
-                object.finish().map(|()| None)
-            }
+            object if Meanings::is_stated_by(&object) => self.meanings.hear_statement(object).map(|()| None),
             _ => Err(FormatError::new(r#"the object has no "shape", "constraint" or "check""#)),
         }
     }
@@ -89,7 +91,7 @@ impl Footnotes {
     pub fn append(&mut self, later: Self) {
         self.numbers.extend(later.numbers);
         self.lacks.extend(later.lacks);
-        self.left_off.extend(later.left_off);
+        self.meanings.add(later.meanings);
     }
 
     /// Whether any is a number.
@@ -178,11 +180,6 @@ pub fn out_of_range_lines<'a>(
     })
 }
 
-/// The line which says that some attributes of a file do not count. It is no part of a release's digest.
-pub fn left_off_line(reading: Reading) -> String {
-    ObjectWriter::default().field(LEFT_OFF, reading.as_str()).finish()
-}
-
 /// A shape's line, without a line ending.
 pub fn shape_line(shape: ShapeView) -> String {
     shape_json(&shape).finish()
@@ -207,7 +204,10 @@ pub fn check_json(check: &CheckView) -> ObjectWriter {
 pub fn shape_json(shape: &ShapeView) -> ObjectWriter {
     let object = ObjectWriter::default().field("shape", &shape.name()).field("kind", &shape.kind());
     let null_texts = Some(shape.failed_texts()).filter(|names| !names.is_empty());
-    object.values(&shape.given_values()).optional("null_texts", null_texts)
+    let mut values = shape.given_values();
+    let counted = take_counted(shape, &mut values);
+    let (early, late) = values.split_at(values.iter().position(|it| it.0 == DIVIDER).unwrap_or(0));
+    object.values(early).values(&counted).values(late).optional("null_texts", null_texts)
 }
 
 /// A constraint, with what it computes if it is active.

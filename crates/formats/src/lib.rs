@@ -16,6 +16,7 @@ mod freeze;
 mod lack;
 mod layout_file;
 mod lines;
+mod meanings;
 mod object;
 mod problem;
 mod specs;
@@ -25,10 +26,11 @@ pub use edit::{MAX_BATCH_DEPTH, edit_json, parse_edit, pass_over_envelope, read_
 pub use freeze::{freeze_json, freeze_where, with_breaches, with_freezes};
 pub use lack::Lack;
 pub use layout_file::{
-    Footnotes, LayoutFile, check_json, check_line, constraint_json, constraint_line, left_off_line,
-    out_of_range_lines, read_layout, shape_json, shape_line, write_layout, write_part, write_shown,
+    Footnotes, LayoutFile, check_json, check_line, constraint_json, constraint_line, out_of_range_lines,
+    read_layout, shape_json, shape_line, write_layout, write_part, write_shown,
 };
 pub use lines::{Lines, MAX_LINE_BYTES};
+pub use meanings::{Meanings, left_off_line, take_counted};
 pub use object::Object;
 pub use problem::{problem_json, with_problems};
 pub use specs::specs_json;

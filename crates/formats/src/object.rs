@@ -37,6 +37,10 @@ impl<'a> Object<'a> {
         self.fields.iter().any(|(field, _)| field == name)
     }
 
+    pub(crate) fn names(&self) -> impl Iterator<Item = &str> {
+        self.fields.iter().map(|(name, _)| &**name)
+    }
+
     /// The `op` field, which stays in place.
     pub fn op(&self) -> Option<String> {
         let (_, raw) = self.fields.iter().find(|(field, _)| field == "op")?;

@@ -35,6 +35,12 @@ impl Reading {
             Self::Specs => &["spec"],
         }
     }
+
+    /// The one that an attribute belongs to.
+    #[inline]
+    pub fn of_name(name: &str) -> Option<Self> {
+        Self::ALL.into_iter().find(|it| it.names().contains(&name))
+    }
 }
 
 impl std::str::FromStr for Reading {

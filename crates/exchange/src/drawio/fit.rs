@@ -6,7 +6,7 @@ use std::cell::RefCell;
 
 use loft_authoring::Authoring;
 use loft_editor::print::prints;
-use loft_formats::{FormatError, read_layout};
+use loft_formats::{FormatError, Meanings, read_layout};
 use loft_layout::{
     Layout, MAX_LENGTH, MAX_NAME_BYTES, Request, Value, Writer, attribute_name, format_mm, rename_shapes,
 };
@@ -53,13 +53,14 @@ pub fn fit(
     options: ImportOptions,
     layout: &Layout,
     report: &mut Report,
-) -> Result<Vec<Request>, FormatError> {
+) -> Result<(Vec<Request>, Meanings), FormatError> {
     let origins: FxHashSet<&str> =
         layout.shapes().filter_map(|shape| shape.attribute(ORIGIN)?.text()).collect();
     let shapes: Vec<Area> =
         prints(layout).filter(|it| !it.is_broken()).map(|it| Area::between(it.ends())).collect();
     let (mut extent, mut added) = (shapes.iter().copied().reduce(Area::union), Vec::new());
     let (mut edits, mut names, mut attributes) = (Vec::new(), Default::default(), FxHashMap::default());
+    let mut meanings = Meanings::default();
     for mut page in pages {
         let Some(bounds) = page.pieces.iter().map(Piece::area).reduce(Area::union) else { continue };
         // A page of Loft's own comes back exactly as it left, so it is known by its ids, and keeps its place.
@@ -103,9 +104,19 @@ pub fn fit(
             resolve_data(piece, layout, &mut attributes, report);
         }
         page.ranges.iter().for_each(|run| spread_data(&mut page.pieces[run.clone()]));
-        edits.append(&mut requests(page, &origin, shift, layout, &mut names, report));
+        page.pieces.iter().for_each(|piece| meanings.add(piece.meanings));
+        edits.append(&mut requests(
+            page,
+            &origin,
+            shift,
+            meanings.leaving_off()?,
+            layout,
+            &mut names,
+            report,
+        ));
     }
-    Ok(edits)
+    edits.splice(..0, meanings.leaving_off()?);
+    Ok((edits, meanings))
 }
 
 /// Whether the shape that has a piece's id, if any, is of its kind.
@@ -117,6 +128,7 @@ fn requests(
     page: Sketch,
     origin: &str,
     shift: [i64; 2],
+    leaving_off: Vec<Request>,
     layout: &Layout,
     [shape_names, constraint_names, check_names]: &mut [Names; 3],
     report: &mut Report,
@@ -158,6 +170,8 @@ fn requests(
                 || !is_own[tie.follower()]
         };
         let added = page.ties.iter().filter(is_new).map(|tie| define(tie, &names));
+        // The trial must take a pipe's length as the layout will.
+        let carried = carried.map(|carried| [leaving_off, carried].concat());
         let essential = carried.as_ref().map(|carried| names.len() + carried.len());
         edits.extend(carried.into_iter().flatten().chain(added).map(&mut named));
         if let Some(tried) = essential.and_then(|essential| all_hold(&mut edits, essential)) {

@@ -24,7 +24,7 @@ mod wrapping;
 
 use std::io::Read;
 
-use loft_formats::FormatError;
+use loft_formats::{FormatError, Meanings};
 use loft_layout::{Layout, Request};
 
 use self::document::Document;
@@ -67,7 +67,7 @@ impl Drawing {
         }
     }
 
-    pub fn fit(self, layout: &Layout, report: &mut Report) -> Result<Vec<Request>, FormatError> {
+    pub fn fit(self, layout: &Layout, report: &mut Report) -> Result<(Vec<Request>, Meanings), FormatError> {
         fit::fit(self.pages, self.options, layout, report)
     }
 }

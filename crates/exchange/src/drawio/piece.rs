@@ -3,7 +3,7 @@
 use loft_editor::length::read_length;
 use loft_editor::print::LABEL_SHIFTS;
 use loft_editor::typed::Typed;
-use loft_formats::{FormatError, Object};
+use loft_formats::{FormatError, Meanings, Object};
 use loft_layout::{Field, Layout, MAX_NAME_BYTES, MAX_TEXT_BYTES, Value};
 use loft_piping::{DECLARATIONS, MOUNTS};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -23,6 +23,7 @@ pub struct Piece {
     pub values: Vec<(String, Value)>,
     /// Whether it is a shape that Loft exported.
     pub is_own: bool,
+    pub meanings: Meanings,
 }
 
 impl Piece {
@@ -82,6 +83,7 @@ impl Piece {
 /// Reads what an export of Loft's put in a cell.
 pub fn restore(piece: &mut Piece, data: &str) -> Result<(), FormatError> {
     let mut data = Object::parse(data)?;
+    piece.meanings = Meanings::of_own(&data, "kind");
     let is_name = |name: &String| (1..=MAX_NAME_BYTES).contains(&name.len());
     if let Some(id) = data.take_str("shape")?.filter(is_name) {
         piece.id = id;

@@ -173,6 +173,7 @@ impl Sketcher<'_> {
             ends: ends.map(|point| point.map(|at| (at * self.unit).round() as i64)),
             values: Vec::new(),
             is_own: false,
+            meanings: Default::default(),
         }
     }
 

@@ -3,13 +3,13 @@
 //!
 //! What draw.io has no place for travels as data, so that an import gives the layout back: each cell's `loft`
 //! attribute is the rest of its shape's line in a layout file, and `loftConstraints` holds the lines of the
-//! constraints whose newest shape it is. The root has an empty `loft`.
+//! constraints whose newest shape it is. The root has an empty `loft`. What [counts](loft_formats::Meanings) comes before `kind`.
 
 use std::borrow::Cow;
 use std::io::{self, Write};
 
 use loft_editor::print::{FONT, LABEL_AT, LABEL_SHIFTS, Print};
-use loft_formats::ObjectWriter;
+use loft_formats::{ObjectWriter, take_counted};
 use loft_layout::{Field, Value, format_mm};
 
 use super::sheet::{HULL, Layer, PIPE_WIDTH, Sheet, mm, write_each};
@@ -73,10 +73,11 @@ fn open_object(print: &Print, constraints: String, output: &mut impl Write) -> i
     let (id, name) = (cell_id(print), print.shape.name());
     write!(output, r#"<object id="{}""#, escaped(&id))?;
     let mut data = ObjectWriter::default().optional("shape", (id != name).then_some(&name));
-    data = data.field("kind", print.shape.kind());
+    let mut values = print.shape.given_values();
+    data = data.values(&take_counted(&print.shape, &mut values)).field("kind", print.shape.kind());
     let failed = print.shape.failed_texts();
     data = data.optional("null_texts", (!failed.is_empty()).then_some(failed));
-    for (field, value) in print.shape.given_values() {
+    for (field, value) in values {
         match (&*field, &value) {
             ("x" | "y" | "x1" | "y1" | "x2" | "y2", _) => {}
             ("w" | "h", Value::Number(0..)) if print.symbol() != "pipe" => {}

@@ -326,18 +326,16 @@ fn layout_file(
         return Ok(Exported { shapes, shortfall: Some(Shortfall::Fittings(lacks)), ..Exported::default() });
     }
     lacks.iter().try_for_each(|it| writeln!(output, "{}", it.line()))?;
+    // A release's file is just what its digest covers. Any other keeps its meaning even if a script rewrites its shapes.
     let is_off = |&reading: &Reading| {
-        layout.passes_over(reading) && layout.shapes().any(|it| holds(it) && is_passed_over(it, reading))
+        !is_released
+            && layout.passes_over(reading)
+            && layout.shapes().any(|it| holds(it) && is_passed_over(it, reading))
     };
-    let lines = Vec::from_iter(Reading::ALL.into_iter().filter(is_off).map(loft_formats::left_off_line));
-    // A release's file is just what its digest covers, which servers of 0.5.0 must agree on.
-    lines.iter().filter(|_| !is_released).try_for_each(|line| writeln!(output, "{line}"))?;
+    Reading::ALL
+        .into_iter()
+        .filter(is_off)
+        .try_for_each(|it| writeln!(output, "{}", loft_formats::left_off_line(it)))?;
     output.flush()?;
-    let note = (is_released && !lines.is_empty()).then(|| {
-        format!(
-            "before you import this file or cut from it, add what a release's cannot say: {}",
-            lines.join(" and ")
-        )
-    });
-    Ok(Exported { shapes, note, ..Exported::default() })
+    Ok(Exported { shapes, ..Exported::default() })
 }

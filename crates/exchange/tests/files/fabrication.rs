@@ -310,7 +310,6 @@ fn a_thaw_leaves_no_problem_with_the_rows_that_were_frozen() {
 }
 
 #[test]
-#[should_panic(expected = "Std has no width")]
 fn nor_with_a_shape_that_never_had_a_size() {
     let mut layout = Layout::new();
     edit(&mut layout, json!({"op": "create", "shape": "Std", "kind": "box", "size": 50}));
@@ -318,6 +317,12 @@ fn nor_with_a_shape_that_never_had_a_size() {
     edit(&mut layout, json!({"op": "thaw", "freeze": "block"}));
     judge(&mut layout);
     assert_eq!(problems(&layout), NOTHING);
+
+    set(&mut layout, json!({"Std.h": 10}));
+    freeze(&mut layout, "id = Std");
+    edit(&mut layout, json!({"op": "thaw", "freeze": "block"}));
+    judge(&mut layout);
+    assert_eq!(problems(&layout), ["flat: Std has no width"]);
 }
 
 #[test]
@@ -425,7 +430,6 @@ fn in_a_stored_layout_they_count_only_once_they_are_turned_on() {
     let pipe = r#"{"op":"create","shape":"A","kind":"pipe","x2":400,"bore":50,"z2":300,"spec":"A106","start_open":"a","end_open":"b"}"#;
     let (mut layout, request) = (Layout::new(), loft_formats::parse_edit(pipe).unwrap());
     layout.authoring_at_level_7(true, |it| it.author(Writer::from_random(1), 0, &request)).unwrap();
-    let said = |layout: &Layout| paper(layout, Listing::Cuts, &["length_mm", "allowances"]);
     set(&mut layout, json!({"A.z1": 0, "A.spec": "A53"}));
     assert_eq!(said(&layout), ["400 none: specs are not turned on; heights are not turned on"]);
     assert_eq!(problems(&layout), NOTHING);
@@ -548,13 +552,68 @@ fn stored(count: i64) -> Layout {
     layout
 }
 
+/// What 0.5.0 exports of `stored(1)`.
+const OLD_FILE: &str = concat!(
+    r#"{"shape":"P0","kind":"pipe","x1":0,"y1":0,"x2":400,"y2":0,"bore":50,"label":"","part":"","z2":300,"spec":"A106"}"#,
+    "\n"
+);
+
+fn said(layout: &Layout) -> Vec<String> {
+    paper(layout, Listing::Cuts, &["length_mm", "allowances"])
+}
+
 #[test]
-#[should_panic(expected = "the release's file is cut otherwise")]
-fn the_file_of_a_release_is_cut_as_the_release_is() {
-    let (layout, mut file) = (stored(1), Vec::new());
-    let exported = loft_exchange::export_released(&layout, &"id = P0".parse().unwrap(), &mut file).unwrap();
-    assert!(exported.note.unwrap().ends_with(r#"{"left_off":"heights"} and {"left_off":"specs"}"#));
-    assert_eq!(cuts(&open("release.jsonl", file).0), cuts(&layout), "the release's file is cut otherwise");
+fn every_file_is_cut_as_the_layout_that_it_came_from() {
+    for turned_on in [&[][..], &["heights"], &["specs"], &["heights", "specs"]] {
+        let (mut layout, mut released) = (stored(1), Vec::new());
+        turned_on.iter().for_each(|what| _ = edit(&mut layout, json!({"op": "turn_on", "what": what})));
+        edit(&mut layout, json!({"op": "define", "constraint": "c", "eq": "P0.long := P0.length"}));
+        loft_exchange::export_released(&layout, &"id = P0".parse().unwrap(), &mut released).unwrap();
+        let drawing = export_bytes(&layout, Format::Drawio, None);
+        for (name, file) in [("release.jsonl", released), ("ship.drawio", drawing)] {
+            let (again, report) = open(name, file);
+            assert_eq!(said(&again), said(&layout), "{name} with {turned_on:?}");
+            assert_eq!((again.constraint_count(), again.get("P0.long")), (1, layout.get("P0.long")));
+            assert_eq!(report.notes.is_empty(), turned_on.len() == 2, "{report:?}");
+        }
+    }
+}
+
+#[test]
+fn a_file_that_0_5_0_wrote_keeps_its_bytes_and_its_meaning() {
+    let mut released = Vec::new();
+    loft_exchange::export_released(&stored(1), &"id = P0".parse().unwrap(), &mut released).unwrap();
+    assert_eq!(String::from_utf8(released).unwrap(), OLD_FILE);
+    let (layout, report) = open("old.jsonl", OLD_FILE);
+    assert_eq!(said(&layout), said(&stored(1)));
+    let note = "attributes that do not count in this layout until they are turned on (2): heights, specs";
+    assert_eq!(Vec::from_iter(report.notes.iter().map(ToString::to_string)), [note]);
+
+    // Where they count, its user must say that they mean the same.
+    let (mut live, drawing) = (skid(), export(&stored(1), Format::Drawio, None));
+    for (name, file) in [("old.jsonl", OLD_FILE), ("old.drawio", &drawing)] {
+        let refusal = import(&mut live, name, file).unwrap_err();
+        assert!(refusal.contains(r#"{"turned_on":"heights"}"#), "{refusal}");
+    }
+    let consent = "{\"turned_on\":\"heights\"}\n{\"turned_on\":\"specs\"}\n";
+    import(&mut live, "old.jsonl", export(&stored(1), Format::Jsonl, None) + consent).unwrap();
+
+    let mixed = export(&skid(), Format::Jsonl, None) + OLD_FILE;
+    assert!(refusal("mixed.jsonl", &mixed).contains("count in some of its shapes"));
+    assert!(open("mixed.jsonl", mixed + consent).0.reads(Reading::Heights));
+}
+
+#[test]
+fn in_a_file_that_somebody_else_wrote_they_count() {
+    let short = OLD_FILE.replace(r#""label":"","part":"","#, "");
+    let by_chance = [OLD_FILE.into(), short.replace("P0", "P1"), short.replace("P0", "P2")].concat();
+    for file in [&short, &OLD_FILE.replace("\":", "\": "), &by_chance] {
+        let (layout, report) = open("own.jsonl", file);
+        assert_eq!(Reading::ALL.map(|it| layout.reads(it)), [true; 2], "{file}");
+        assert!(report.notes[0].to_string().ends_with("from now on (2): heights, specs"), "{report:?}");
+    }
+    let report = import(&mut stored(1), "own.jsonl", short.replace("P0", "P1")).unwrap();
+    assert!(report.notes[0].text.contains("do not count in this layout"), "{report:?}");
 }
 
 #[test]
