@@ -54,8 +54,10 @@ pub struct Config {
 /// What the caller knows about the disk that the records came from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Disk {
-    /// The first start of a cluster that is being created on purpose.
+    /// Made for a cluster that is being created. It looks unused, as it would after going back to that moment.
     New,
+    /// The same, and a memory that did not go back with it shows that this server has never taken part.
+    Unused,
     /// Known to hold all that the last run wrote, and that run was voting when it stopped. This one goes on in its place.
     Kept,
     /// Looks like a normal restart, as a clean but older disk does too.

@@ -12,6 +12,9 @@
 //!    nor votes for a log below the floor, and reports itself as unconfirmed. The floor may be an entry that
 //!    never commits and is lost, so the round is repeated while the floor stays out of reach.
 //!
+//! A first start is no exception, since a disk may have gone back to before it. Only one that is [known](crate::Disk::Unused)
+//! to be the first has nothing to doubt.
+//!
 //! An administrator may **forgo** a site that is lost for good. Its silent servers then count as if they had answered from
 //! empty disks. An entry that only they and another disk with a loss had can then be forgotten.
 
@@ -22,13 +25,13 @@ use crate::log::EntryId;
 /// How far a server's report can be relied on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Standing {
-    /// It has rejoined since it started.
+    /// It has rejoined since it started, or has never taken part.
     Confirmed,
     /// It has not rejoined yet, and its disk looks right.
     Unconfirmed,
     /// Its disk is known to be empty, damaged or copied.
     Suspect,
-    /// It is one of the servers of a cluster that is being created.
+    /// Its disk looks unused. That is a loss if the cluster has a past, and may be one otherwise.
     New,
 }
 
@@ -48,7 +51,11 @@ pub fn enough(sites: &[usize], me: usize, heard: &[Option<Standing>], virgin: bo
         Some(Standing::New) => !virgin,
         _ => false,
     };
-    let is_unconfirmed = |server: &usize| heard[*server] == Some(Standing::Unconfirmed);
+    let is_unconfirmed = |server: &usize| match heard[*server] {
+        Some(Standing::Unconfirmed) => true,
+        Some(Standing::New) => virgin,
+        _ => false,
+    };
     let doubtful_at = |site: usize| {
         let members = || (0..sites.len()).filter(move |&server| sites[server] == site);
         let lost = members().filter(is_known_lost).count();
@@ -152,9 +159,12 @@ mod tests {
     }
 
     #[test]
-    fn a_majority_can_create_a_cluster() {
-        assert!(is_enough("nnn nn- ---", true));
-        assert!(!is_enough("nnn n-- ---", true));
-        assert!(!is_enough("n-", true));
+    fn a_majority_creates_a_cluster_only_if_it_is_known_never_to_have_taken_part() {
+        for cluster in ["nnn", "nnn nnn nn-", "cc-", "ccc cc- ---", "ncc ccc ---"] {
+            assert!(is_enough(cluster, true), "{cluster}");
+        }
+        for cluster in ["n-", "nn-", "n n -", "cn-", "nnn nnn ---", "nnn nn- nn-", "ccc c-- ---"] {
+            assert!(!is_enough(cluster, true), "{cluster}");
+        }
     }
 }

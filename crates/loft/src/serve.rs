@@ -31,6 +31,9 @@ pub struct Args {
     /// Somebody waits for it to wake
     #[arg(long, hide = true, requires = "bookmark")]
     called: bool,
+    /// Its machine knows that this server has never run
+    #[arg(long, hide = true, requires = "behind")]
+    first_start: bool,
     /// The server has been retired, and its machine goes on for other layouts' servers
     #[arg(long, hide = true, requires = "dir")]
     retired: bool,
@@ -155,6 +158,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         listen: args.service.listen,
         behind: args.behind,
         waking: args.bookmark.map(|it| Waking { bookmark: Bookmark(it), is_called: args.called }),
+        is_first_start: args.first_start,
         rest_after: args.service.rest_after,
         create: args.service.new,
         cuts: args.service.cuts.clone(),

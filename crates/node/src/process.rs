@@ -81,6 +81,8 @@ pub struct Options {
     pub rest_after: Option<Duration>,
     /// For a machine's child that has rested.
     pub waking: Option<crate::Waking>,
+    /// For a machine's child that the machine knows never to have run.
+    pub is_first_start: bool,
     /// For fault tests, a file that lists cut links.
     pub cuts: Option<PathBuf>,
 }
@@ -176,6 +178,7 @@ async fn serve(options: Options) -> Result<Ending> {
         create,
         rest_after,
         waking,
+        is_first_start,
         disk_budget_bytes,
         cuts,
     } = options;
@@ -284,7 +287,15 @@ async fn serve(options: Options) -> Result<Ending> {
             peers.dial_all();
         }
         let ends = Arc::new(Ends { inputs, peers }.into());
-        let supervisor = Supervisor { node: node.clone(), dir, disk_budget_bytes, rest_after, waking, ends };
+        let supervisor = Supervisor {
+            node: node.clone(),
+            dir,
+            disk_budget_bytes,
+            rest_after,
+            waking,
+            is_first_start,
+            ends,
+        };
         std::thread::Builder::new().name("supervisor".into()).spawn(|| give_up.send(supervisor.run()))?;
         let ailment = node.ailments.temporary_folder.clone();
         std::thread::Builder::new()

@@ -33,6 +33,8 @@ pub struct Supervisor {
     pub rest_after: Option<Duration>,
     /// For the first run alone.
     pub waking: Option<crate::Waking>,
+    /// Likewise.
+    pub is_first_start: bool,
     /// Each run of the server holds them while it lasts.
     pub ends: Arc<Mutex<Ends>>,
 }
@@ -81,6 +83,7 @@ impl Supervisor {
         config.disk_budget_bytes = self.disk_budget_bytes.unwrap_or(config.disk_budget_bytes);
         config.rest_after_us = self.rest_after.map(|it| it.as_micros().try_into().unwrap_or(u64::MAX));
         config.bookmark = waking.map(|it| it.bookmark);
+        config.is_first_start = std::mem::take(&mut self.is_first_start);
         config.segment_bytes = config.segment_bytes.min(config.disk_budget_bytes / MIN_SEGMENTS);
         config.record_budget_bytes = config.disk_budget_bytes / RECORD_SHARE;
         let free_bytes = store.handle().free_bytes().with_context(context)?;

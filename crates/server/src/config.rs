@@ -17,6 +17,8 @@ pub struct Config {
     pub seed: u64,
     /// What the last run gave as it came to rest, if this is the first start since.
     pub bookmark: Option<crate::Bookmark>,
+    /// Whether its driver knows that it has never run, by a memory that cannot go back with its disk.
+    pub is_first_start: bool,
     /// How long it must be unused before it comes to rest, if its driver can wake it.
     pub rest_after_us: Option<u64>,
 
@@ -201,6 +203,7 @@ impl Config {
             roster,
             seed,
             bookmark: None,
+            is_first_start: false,
             rest_after_us: None,
             tick_us: 10 * MILLISECOND,
             beat: crate::Beat::default(),

@@ -67,7 +67,7 @@ impl Join {
             roster: cx.config.roster.version,
             may_refill: false,
             is_kept: disk == Disk::Kept,
-            is_new: disk == Disk::New,
+            is_new: matches!(disk, Disk::New | Disk::Unused),
             is_alone: false,
             lacks_its_estate: false,
         }

@@ -100,6 +100,7 @@ pub fn start(
 
     let condition = store.condition();
     let disk = match condition {
+        Condition::Fresh if config.is_first_start => Disk::Unused,
         Condition::Fresh => Disk::New,
         Condition::Intact if config.bookmark.is_some() && config.bookmark == replay.bookmark => Disk::Kept,
         _ => Disk::Intact,

@@ -43,6 +43,8 @@ pub struct Machine {
     pub is_resting: bool,
     /// It lasts until the next start, or until the power fails, whatever becomes of the disk.
     pub bookmark: Option<loft_server::Bookmark>,
+    /// It has founded a layout, and has yet to start that server.
+    pub knows_first_start: bool,
     pub runs: u64,
 }
 
@@ -99,6 +101,7 @@ impl Machine {
             process: None,
             is_resting: false,
             bookmark: None,
+            knows_first_start: false,
             runs: 0,
         }
     }
@@ -149,7 +152,8 @@ impl World<'_> {
         #[cfg(feature = "planted")]
         let config = Config { planted: self.options.planted, ..config };
         let (started_us, machine) = (self.now_us(), &mut self.machines[server]);
-        let config = Config { bookmark: machine.bookmark.take(), ..config };
+        let is_first_start = std::mem::take(&mut machine.knows_first_start);
+        let config = Config { bookmark: machine.bookmark.take(), is_first_start, ..config };
         machine.is_resting = false;
         let now = machine.now(started_us, started_us);
         let began_new = store.as_ref().is_ok_and(|it| it.condition() == loft_store::Condition::Fresh);

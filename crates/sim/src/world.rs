@@ -175,7 +175,9 @@ impl<'a> World<'a> {
             lull_until_us: 0,
             have_all_left: false,
             administrator: Administrator::new(scenario.server.roster.clone()),
-            machines: (0..scenario.servers()).map(|_| Machine::new(&mut dice)).collect(),
+            machines: (0..scenario.servers())
+                .map(|_| Machine { knows_first_start: seed.is_multiple_of(2), ..Machine::new(&mut dice) })
+                .collect(),
             network: Network::whole(scenario.servers()),
             scenario,
             options,

@@ -33,7 +33,8 @@ pub struct Consensus {
     replica: Replica,
     timer: ElectionTimer,
     phase: Phase,
-    is_new: bool,
+    /// What it reports until it votes, if it began with no past.
+    first_standing: Option<Standing>,
     round: Option<Round>,
     /// The site that it may rejoin without.
     forgone: Option<usize>,
@@ -77,7 +78,11 @@ impl Consensus {
         rng.set_stream(me as u64);
         let mut durable = Durable::recover(sites.len(), disk, records)?;
         let own = &mut durable.header.incarnations[me];
-        let is_new = disk == Disk::New && *own == 0;
+        let first_standing = match disk {
+            Disk::New if *own == 0 => Some(Standing::New),
+            Disk::Unused if *own == 0 => Some(Standing::Confirmed),
+            _ => None,
+        };
         let is_kept = disk == Disk::Kept && *own > 0 && durable.header.standing != Standing::Suspect;
         if !is_kept {
             *own = incarnation_above(*own, rng.next_u32());
@@ -92,7 +97,7 @@ impl Consensus {
             timer: ElectionTimer::new(rng.next_u64()),
             rng,
             phase: if is_kept { Phase::Voting } else { Phase::Asking },
-            is_new,
+            first_standing,
             round: None,
             forgone: None,
             ticked_us: now_us,

@@ -52,6 +52,7 @@ impl Consensus {
         }
         if is_outranked {
             self.phase = Phase::Asking;
+            self.first_standing = self.first_standing.and(Some(Standing::New));
         }
         if is_outranked || self.round.is_some() {
             self.begin_round();
@@ -61,8 +62,7 @@ impl Consensus {
     pub(super) fn report(&self) -> Report {
         let standing = match self.phase {
             Phase::Voting => Standing::Confirmed,
-            _ if self.is_new => Standing::New,
-            _ => self.replica.header().standing,
+            _ => self.first_standing.unwrap_or(self.replica.header().standing),
         };
         Report { standing, term: self.term(), last: self.replica.last() }
     }
@@ -106,7 +106,7 @@ impl Consensus {
             (self.phase, self.round) = (Phase::Saving { ticket: self.replica.outbox.issued() }, None);
         }
         if matches!(self.phase, Phase::Saving { ticket } if self.replica.outbox.synced() >= ticket) {
-            (self.phase, self.is_new, self.forgone) = (Phase::Voting, false, None);
+            (self.phase, self.first_standing, self.forgone) = (Phase::Voting, None, None);
         }
     }
 }

@@ -39,12 +39,25 @@ fn without_the_rule_that_entry_is_lost() {
     assert!(cluster.violation.unwrap().contains("leads without an entry"));
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "leads a term that already had a leader")]
+fn new_disks_wait_for_the_server_that_may_know_of_an_earlier_creation() {
+    let mut cluster = Cluster::new(&[3], 5);
+    cluster.isolate(0);
+    cluster.run(10_000);
+    assert_eq!(cluster.leader(), None);
+    cluster.heal();
+    cluster.commit_everywhere().unwrap();
+}
+
+#[test]
 fn a_cluster_is_created_only_once() {
     let mut cluster = Cluster::new(&[3], 5);
     cluster.isolate(0);
+    for server in cluster.all() {
+        cluster.crash(server);
+        cluster.servers[server].disk.clear();
+        cluster.start(server, Disk::Unused);
+    }
     cluster.run_until(|it| it.leader().is_some()).unwrap();
     cluster.propose(cluster.leader().unwrap(), 0);
     cluster.run(200);
@@ -53,7 +66,9 @@ fn a_cluster_is_created_only_once() {
     cluster.start(1, Disk::New);
     cluster.heal();
     cluster.run(10_000);
-    assert_eq!(cluster.violation, None);
+    assert_eq!((cluster.leader(), &cluster.violation), (None, &None));
+    cluster.start(2, Disk::Intact);
+    cluster.commit_everywhere().unwrap();
 }
 
 /// Lets messages pass only within `group`.

@@ -67,6 +67,7 @@ pub async fn run(machine: &Machine, id: &str, server: &str, habit: Habit) -> Res
         command.args(waking.map(|it| format!("--bookmark={}", it.bookmark.0)));
         command.args(waking.filter(|it| it.is_called).map(|_| "--called"));
     }
+    command.args(machine.unstarted.take(id).then_some("--first-start"));
     if let Some(bytes) = options.disk_budget_bytes {
         command.args(["--disk-budget-mb", &(bytes >> 20).to_string()]);
     }

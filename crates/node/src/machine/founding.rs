@@ -2,9 +2,13 @@
 //!
 //! Such a folder says that its server has never promised anything. So it is made only once the arbiter has confirmed that
 //! the layout has yet to open. An old mirror would otherwise make one in the place of a folder that was lost.
+//!
+//! A folder can go back to how it was made. So only the machine's memory tells its server that a start is the first, which
+//! lets a bare majority of such servers vote.
 
+use std::collections::BTreeSet;
 use std::fs::File;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -22,6 +26,27 @@ enum Contents {
     Backup(std::path::PathBuf),
 }
 
+/// The layouts that had yet to open while this process ran, and whose servers it has not started since.
+#[derive(Default)]
+pub struct Unstarted(Mutex<BTreeSet<String>>);
+
+impl Unstarted {
+    fn note(&self, id: &str) {
+        self.0.lock().expect("a panic ends the process").insert(id.into());
+    }
+
+    /// Says so once.
+    pub fn take(&self, id: &str) -> bool {
+        self.0.lock().expect("a panic ends the process").remove(id)
+    }
+}
+
+/// Whether the arbiter confirms that a layout has yet to open.
+async fn is_unopened(machine: &Machine, id: &str) -> Result<bool> {
+    ensure!(machine.confirm().await, "the directory does not answer");
+    Ok(machine.view().directory.layouts.get(id).is_some_and(|it| matches!(it.life, Life::Founding(..))))
+}
+
 pub async fn found(machine: &Arc<Machine>, id: &str, roster: &Roster, source: Option<&Source>) -> Result<()> {
     let (folder, name) = (machine.folder_of(id), machine.name().to_owned());
     if !machine.has_founded(id) {
@@ -36,9 +61,7 @@ pub async fn found(machine: &Arc<Machine>, id: &str, roster: &Roster, source: Op
             },
             None => Contents::Nothing,
         };
-        ensure!(machine.confirm().await, "the directory does not answer");
-        let view = machine.view();
-        if !view.directory.layouts.get(id).is_some_and(|it| matches!(it.life, Life::Founding(..))) {
+        if !is_unopened(machine, id).await? {
             return Ok(());
         }
         let file = machine.options.cluster.of_layout(id, roster);
@@ -59,7 +82,10 @@ pub async fn found(machine: &Arc<Machine>, id: &str, roster: &Roster, source: Op
             Ok(File::open(folder)?.sync_all()?)
         })
         .await?;
+    } else if !is_unopened(machine, id).await? {
+        return Ok(());
     }
+    machine.unstarted.note(id);
     machine.report_now.notify_one();
     Ok(())
 }

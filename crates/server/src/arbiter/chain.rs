@@ -128,7 +128,7 @@ impl Chain {
     pub fn start(&mut self, cx: &mut Context, mut disk: Disk) -> Result<(), String> {
         (self.panel, self.head) = (cx.members.current.panel.clone(), cx.panel().head);
         let Some(me) = self.panel.place_of(cx.config.me) else { return Ok(()) };
-        if matches!(disk, Disk::New) && !self.records.is_empty() {
+        if matches!(disk, Disk::New | Disk::Unused) && !self.records.is_empty() {
             disk = Disk::Intact;
         }
         let sites = self.panel.voters.iter().map(|&voter| cx.config.roster.seats[voter].site).collect();

@@ -87,8 +87,8 @@ impl Server {
     pub(super) fn take_seat(&mut self) -> Result<(), String> {
         let panel = self.cx.panel();
         let disk = match self.disk {
-            _ if panel.runs.contains(&self.cx.stream.run) => Disk::New,
-            Disk::New if panel.number > 0 => Disk::Intact,
+            _ if panel.runs.contains(&self.cx.stream.run) => Disk::Unused,
+            Disk::New | Disk::Unused if panel.number > 0 => Disk::Intact,
             disk => disk,
         };
         self.chain.start(&mut self.cx, disk)

@@ -82,7 +82,7 @@ impl Server {
         self.chain.arbiter().is_some() || self.cx.reachable().any(|peer| self.cx.peers[peer].has_arbiter)
     }
 
-    /// What verdicts wait for because this server has restarted, if anything. Replacing a server needs an arbiter.
+    /// What verdicts wait for because this server has just started, if anything. Replacing a server needs an arbiter.
     pub(super) fn awaited_by_vote(&self) -> Option<String> {
         let cx = &self.cx;
         let is_stalled = self.chain.consensus().is_some_and(|it| !it.is_voting()) && !self.hears_of_arbiter();

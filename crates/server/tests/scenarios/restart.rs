@@ -483,3 +483,22 @@ fn a_lost_disk_that_is_started_as_new_while_cut_off_serves_nothing_until_it_has_
     let reader = cluster.open(0);
     assert_eq!(cluster.copies[reader].get("A.x"), Some(1));
 }
+
+#[test]
+fn a_folder_that_goes_back_to_before_its_first_start_does_not_create_the_cluster_again() {
+    let mut cluster = Cluster::unstarted(1, 3, |config| config.is_first_start = config.seed <= 3);
+    cluster.isolate(&[0]);
+    cluster.servers().for_each(|server| cluster.boot(server, true));
+    cluster.until("two that are known to be new have an arbiter", |it| it.arbiter().is_some());
+    [1, 2].into_iter().for_each(|server| cluster.crash(server));
+    cluster.wipe(1);
+    cluster.boot(1, true);
+    cluster.cut.clear();
+    cluster.run(20 * SECOND);
+    assert_eq!(cluster.arbiter(), None);
+    assert!(
+        cluster.status(1).awaits.is_some_and(|it| it.contains("verdicts, sync and settlement wait for s2"))
+    );
+    cluster.start(2);
+    cluster.until("there is an arbiter again", |it| it.arbiter().is_some());
+}

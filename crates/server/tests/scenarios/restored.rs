@@ -99,8 +99,11 @@ fn nor_is_it_after_a_seed_of_an_earlier_release_even_if_it_restarts() {
 
 #[test]
 fn servers_from_another_backup_or_from_none_do_not_mix_and_say_so() {
-    for other in [Some(seed(8)), None] {
-        let mut cluster = Cluster::unstarted(3, 3, |_| {});
+    for (other, is_known) in [false, true].into_iter().flat_map(|it| [(Some(seed(8)), it), (None, it)]) {
+        let mut cluster = match is_known {
+            true => Cluster::unstarted(3, 3, |config| config.is_first_start = true),
+            false => Cluster::unstarted(3, 3, |_| {}),
+        };
         (0..6).for_each(|at| cluster.restore(at, &seed(7)));
         for at in 6..9 {
             match &other {
@@ -108,8 +111,9 @@ fn servers_from_another_backup_or_from_none_do_not_mix_and_say_so() {
                 None => cluster.boot(at, true),
             }
         }
-        cluster.until("there is an arbiter", |it| it.arbiter().is_some());
+        cluster.until("the six serve", |it| (0..6).all(|at| it.status(at).serving));
         cluster.run(5 * SECOND);
+        assert_eq!(cluster.arbiter().is_some(), is_known, "six may rule only if they are known to be new");
         assert!((6..9).all(|at| cluster.status(at).problem.unwrap().contains("not from the same backup")));
         assert!(cluster.status(6).problem.unwrap().contains("start this one on an empty folder"));
         (6..9).for_each(|at| cluster.wipe(at));
