@@ -62,4 +62,12 @@ Of the first 400 seeds, seven failed, all in the checker: it had never seen a la
 Packing the log then failed one seed in 200, whose limit on the index went by the size of the files. It now goes by the log as it was written, which it limits too.
 
 Seed 1405000052 found a wrong answer. Two of a site's three servers were replaced while they were cut off, took each other for the site, and answered without the other two sites, lacking what their successors had saved. A whole `sync` hears of the change from another site.
-So most of the voters must now answer too, at whatever site. That adds no message, and verdicts need them anyway. It leaves a gap: every voter that answers may have yet to learn that the change was committed. Waiting for a ruling made after the question would close it, at a round of consensus for each answer. Not built.
+
+| option | result |
+|---|---|
+| Most of the voters must answer too, at whatever site | The first fix. It adds no message, but every voter that answers may know no better |
+| They must be witnesses too | A server on an empty disk becomes one on the word of its two neighbours, who were cut off as well |
+| **Wait for a ruling that was made after the question** | Chosen. It follows every change, and rests on nothing but the rule for voting. It costs a round of consensus for each answer, beside the round of reports |
+
+**A wrong guess.** I expected the gap to need a voter that held the change and never heard that it was committed, and a whole `sync` to have it too. I staged that, by making servers deaf at each step of the ruling. The successors saved nothing: a site that is being rebuilt serves only once the change is over, and by then a majority of another site knows.
+What does show it is a voter that forgets. One that took part comes back on an empty disk, catches up from its two neighbours who were cut off, and makes the fifth of nine. That is `replaced_servers_give_no_answer_without_a_site_though_most_voters_know_no_better`.

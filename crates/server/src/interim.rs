@@ -4,7 +4,9 @@
 //! trailing lane [works that out](crate::workers::Interim) on a clone, and no later result depends on it. While cuts wait, every server
 //! that has an arbiter keeps one up, so that an answer costs a few seconds of edits, however long the wait has been.
 //!
-//! A [`Quest`] is the part of a `sync` that comes before settlement, with the word of the other sites alone.
+//! A [`Quest`] is the part of a `sync` that comes before settlement, with the word of the other sites alone. Servers that were
+//! replaced while they were cut off take each other for their site, and all in their reach may know no better. So a quest first
+//! waits for a ruling that was made after it began, which follows every change of servers.
 
 use std::sync::Arc;
 
@@ -49,6 +51,8 @@ pub struct Quest {
 }
 
 enum Stage {
+    /// Until the change with this id, which writes nothing, has been ruled on.
+    Confirming(u64, Inquiry),
     Fetching(Inquiry),
     /// Until those of the deposits among these batches that rest on nothing absent are released.
     Releasing(Vector),
@@ -67,7 +71,8 @@ pub struct Found {
 }
 
 impl Quest {
-    pub(crate) fn new(cx: &Context, names: &[String]) -> Result<Self, Indispensable> {
+    /// No other quest of this run may have its `number`.
+    pub(crate) fn new(cx: &Context, names: &[String], number: u64) -> Result<Self, Indispensable> {
         let (roster, mut sites) = (&cx.config.roster, Vec::new());
         for name in names {
             let is_it = |&site: &usize| roster.sites[site] == *name && !cx.members.sets[site].is_empty();
@@ -84,7 +89,8 @@ impl Quest {
         }
         sites.sort_unstable();
         let panel = Panel::Without(sites.iter().map(|site| 1 << site).sum());
-        Ok(Self { sites, stage: Stage::Fetching(Inquiry::before(panel, cx.now_us())), nudged_us: None })
+        let id = cx.stream.run.rotate_left(48) ^ number;
+        Ok(Self { sites, stage: Stage::Confirming(id, Inquiry::before(panel, cx.now_us())), nudged_us: None })
     }
 
     /// What it has found, once the trailing copy has the verdicts on that. `date_us` is the server's.
@@ -92,6 +98,15 @@ impl Quest {
         let ledger = cx.replica.ledger();
         loop {
             self.stage = match &mut self.stage {
+                Stage::Confirming(id, inquiry) => {
+                    let register = &ledger.rulings.register;
+                    _ = register.outcome(*id)?;
+                    if register.roster().is_some_and(|it| it.version > cx.config.roster.version) {
+                        return None;
+                    }
+                    self.nudged_us = None;
+                    Stage::Fetching(inquiry.clone())
+                }
                 Stage::Fetching(inquiry) => {
                     inquiry.shown(cx)?;
                     Stage::Releasing(ledger.vector.clone())
@@ -119,12 +134,15 @@ impl Quest {
 
     /// A change that would have the arbiter rule, if it is time to ask for one.
     pub(crate) fn nudge(&mut self, cx: &Context) -> Option<Change> {
-        let Stage::Judging(found) = &self.stage else { return None };
-        let is_due = !cx.replica.ledger().rulings.judged.covers(&found.vector.batches())
-            && self.nudged_us.is_none_or(|at_us| cx.since(at_us) >= cx.config.request_timeout_us);
-        is_due.then(|| {
+        let judged = &cx.replica.ledger().rulings.judged;
+        let change = match &self.stage {
+            &Stage::Confirming(id, _) => Change { id, writes: Vec::new() },
+            Stage::Judging(found) if !judged.covers(&found.vector.batches()) => nudge(cx),
+            _ => return None,
+        };
+        self.nudged_us.is_none_or(|at_us| cx.since(at_us) >= cx.config.request_timeout_us).then(|| {
             self.nudged_us = Some(cx.now_us());
-            nudge(cx)
+            change
         })
     }
 }
@@ -162,9 +180,15 @@ pub(crate) struct Supplier {
     round: Round,
     next_try_us: u64,
     next_nudge_us: u64,
+    quests: u64,
 }
 
 impl Supplier {
+    pub fn next_quest(&mut self) -> u64 {
+        self.quests += 1;
+        self.quests
+    }
+
     pub fn work(&mut self, cx: &mut Context, task: InterimTask) {
         self.working += 1;
         cx.work(TrailingTask::Interim(task));

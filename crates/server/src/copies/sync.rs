@@ -132,7 +132,7 @@ pub(super) fn mended_upto(cx: &Context) -> u64 {
 pub enum Panel {
     /// Most of each site's witnesses.
     Witnesses,
-    /// The same, but for the sites whose bits are set. Most of the voters must answer too.
+    /// The same, but for the sites whose bits are set.
     Without(u32),
     /// Most of each site's servers.
     EverySite,
@@ -141,6 +141,7 @@ pub enum Panel {
 }
 
 /// The search for all that had been saved at one moment.
+#[derive(Clone)]
 pub struct Inquiry {
     asked_us: u64,
     panel: Panel,
@@ -189,10 +190,6 @@ pub(super) fn saved_by(cx: &Context, asked_us: u64, panel: Panel) -> Option<Vect
     if cx.config.roster.missing().any(|server| is_asked(cx.config.roster.seats[server].site)) {
         return None;
     }
-    // Servers that were replaced while they were cut off take each other for their site. Most of the voters know better.
-    if matches!(panel, Panel::Without(_)) && !have_most_voters_answered(cx, asked_us) {
-        return None;
-    }
     let mut target = Vector::default();
     // A site that is being added may hear that it can save before any other does.
     for site in (0..cx.members.sets.len()).filter(|&site| is_asked(site) && !cx.members.sets[site].is_empty())
@@ -202,19 +199,6 @@ pub(super) fn saved_by(cx: &Context, asked_us: u64, panel: Panel) -> Option<Vect
     Some(target)
 }
 
-fn has_answered(cx: &Context, peer: usize, asked_us: u64) -> bool {
-    cx.peers[peer].answered_us > Some(asked_us.max(cx.members.since_us))
-}
-
-fn have_most_voters_answered(cx: &Context, asked_us: u64) -> bool {
-    let voters = &cx.panel().voters;
-    let counts = |&&voter: &&usize| match voter == cx.config.me {
-        true => cx.is_member(),
-        false => cx.peers[voter].is_member() && has_answered(cx, voter, asked_us),
-    };
-    2 * voters.iter().filter(counts).count() > voters.len()
-}
-
 /// Covers all that one site had saved at `asked_us`, or taken over from one that is gone, once a majority there has reported since.
 fn saved_at(cx: &Context, site: usize, asked_us: u64, panel: Panel) -> Option<Vector> {
     let seats = &cx.config.roster.seats;
@@ -222,7 +206,7 @@ fn saved_at(cx: &Context, site: usize, asked_us: u64, panel: Panel) -> Option<Ve
     let counts = |is_witness, is_member| if wants_witnesses { is_witness } else { is_member };
     let answer = |server: usize| {
         let peer = &cx.peers[server];
-        let is_fresh = has_answered(cx, server, asked_us);
+        let is_fresh = peer.answered_us > Some(asked_us.max(cx.members.since_us));
         match server == cx.config.me {
             true => {
                 counts(cx.is_witness, cx.is_member()).then(|| (cx.replica.accepted(), cx.replica.visible()))

@@ -12,7 +12,7 @@ impl Server {
     /// Begins to find out all that the sites but these have saved so far.
     pub fn seek_without(&mut self, sites: &[String]) -> Result<Quest, Indispensable> {
         self.note_use();
-        Quest::new(&self.cx, sites)
+        Quest::new(&self.cx, sites, self.interim.next_quest())
     }
 
     /// What that is, once it is visible here with its verdicts. Every later interim has it. Call this until then.

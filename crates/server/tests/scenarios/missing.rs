@@ -90,8 +90,8 @@ fn a_site_with_missing_servers_does_not_claim_to_show_all_that_it_has_saved() {
     );
 }
 
-#[test]
-fn servers_that_were_replaced_while_cut_off_give_no_answer_without_the_site_that_knows() {
+/// The two were replaced while they were cut off with two of the second site, and their successors have saved an edit.
+fn replaced_unheard() -> Cluster {
     let (mut cluster, side) = (Cluster::new(3, 3), [4, 5, 7, 8]);
     cluster.raise();
     cluster.run(5 * SECOND);
@@ -101,11 +101,32 @@ fn servers_that_were_replaced_while_cut_off_give_no_answer_without_the_site_that
     give_up(&mut cluster);
     let author = cluster.open(6);
     cluster.save(author, create("A", 1));
+    cluster
+}
+
+fn assert_no_answer_without_the_first_site(cluster: &mut Cluster) {
     let mut quest = cluster.parts(7).0.seek_without(&["0".into()]).unwrap();
     for _ in 0..100 {
         cluster.run(SECOND / 10);
         assert!(cluster.parts(7).0.pursue(&mut quest).is_none(), "an answer lacks a saved edit");
     }
+}
+
+#[test]
+fn servers_that_were_replaced_while_cut_off_give_no_answer_without_the_site_that_knows() {
+    assert_no_answer_without_the_first_site(&mut replaced_unheard());
+}
+
+#[test]
+fn replaced_servers_give_no_answer_without_a_site_though_most_voters_know_no_better() {
+    let mut cluster = replaced_unheard();
+    cluster.crash(3);
+    cluster.wipe(3);
+    cluster.cut.clear();
+    cluster.isolate(&[3, 4, 5, 7, 8]);
+    cluster.start(3);
+    cluster.until("it has caught up with its site", |it| it.status(3).serving);
+    assert_no_answer_without_the_first_site(&mut cluster);
 }
 
 #[test]
