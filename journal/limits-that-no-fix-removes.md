@@ -29,3 +29,10 @@ people come to about 1.5 million entries a year.
 
 We count this as a bug all the same, because the brief asks that what is kept for ordering be trimmed, and the table is in memory. Moving old entries to disk would
 bound that, but every patch and checkpoint carries them, so it changes three formats. We did not try. `a_checkpoint_does_not_grow_with_retired_writers` is expected to fail.
+
+## A sign-out and a host that it cannot visit
+
+Ann signs out at host A. Kari is signed in at host B, in another domain, and B has never answered this browser since, or is a proxy that no node knows by name. Take two histories: in one Kari used this browser, and in the other her own.
+The browser keeps the two hosts' storage apart, so A's page holds the same in both, and the cluster has had the same requests. To end Kari's token in the first is to end it in the second, and any viewer could then sign the whole yard out.
+
+Only a visit between the hosts tells the histories apart. One at each sign-in would miss the same hosts: A may be down then, or out of reach behind the proxy. So the page says which hosts it has reached, and visits a node's once that answers.

@@ -46,9 +46,22 @@ The cluster's secret has no account, and was first left out. A browser now store
 
 **Tests.** "signing out ends a token that is stored at a host which it cannot reach", and those in `access/src/sign_outs.rs`.
 
+## What cannot be ended at once
+
+With no arbiter, the page had forgotten its tokens and could not tell the cluster later. A host that was down was never visited. Both failed in silence.
+
+| option | verdict |
+|---|---|
+| Keep the token until the cluster has heard | It keeps a way in |
+| Keep a hash of the token | A page on plain HTTP has no hash function to call |
+| **A slip, which the node signs with each welcome, and which is good only for signing out** | Chosen. The browser keeps it before it forgets the token, and hands it in at any node |
+
+Whoever finds a slip could use it to sign its user out again and again. I thought of tying it to the count of sign-outs, but another browser's would then spoil it. So it has a random number, and the account remembers the last 32.
+
+The hosts that are still to be visited are now kept by the browser, and not by the tab. A late visit signs out whoever is there by then, which errs on the safe side. The sign-in page lists what is left, and always names the hosts that were reached, since it cannot know of a proxy's.
+
+**Tests.** "a sign-out that finds no arbiter says so, and is made once there is one", and "a sign-out names a host that is down, and reaches it once it is back".
+
 ## What is left
 
-The missed host's page has only its own storage and the cluster's word. Neither says which browser signed out, so whatever ends there ends in every browser.
-
-- **A user who is signed in only at that host.** The page that signs out has no token of theirs. To end everybody's would let any viewer sign the whole yard out. Giving a browser one name at all hosts needs the same visits at each sign-in, which miss the same hosts.
-- **No arbiter.** The page has forgotten its tokens, and cannot tell the cluster later. To keep one for that would keep a way in.
+Somebody else who is signed in only at a host that cannot be visited: see [limits that no fix removes](../limits-that-no-fix-removes.md#a-sign-out-and-a-host-that-it-cannot-visit).

@@ -378,6 +378,51 @@ scenario(
 );
 
 scenario(
+  "a sign-out that finds no arbiter says so, and is made once there is one",
+  { layout },
+  async (scene) => {
+    const { ann, cluster, openTab } = scene;
+    const token = await addUser(cluster, "Ann", "editor");
+    const missed = pageAt(cluster, 1).replace("127.0.0.1", "localhost");
+    await openAs(ann, pageAt(cluster, 0), token);
+    const other = await openTab(0, `${missed}#secret=${token}&${VIEW}`);
+    await other.page.goto("about:blank");
+    const others = [1, 2].map((site) => cluster.at(site)[0].name);
+    for (const name of others) await cluster.kill(name);
+    await ann.choose("sign-out");
+    await ann.says("cover", /The cluster has yet to hear of the sign-out/);
+    for (const name of others) await cluster.restart(name);
+    await ann.says("unfinished-sign-out", /^$/);
+    await other.page.goto(missed);
+    await other.says("cover", /revoked/);
+    await Promise.all([ann.page.close(), other.page.close()]);
+  },
+);
+
+scenario(
+  "a sign-out names a host that is down, and reaches it once it is back",
+  { layout },
+  async (scene) => {
+    const { ann, cluster, openTab } = scene;
+    const here = pageAt(cluster, 0).replace("127.0.0.1", "localhost");
+    await openAs(ann, here, await addUser(cluster, "Ann", "editor"));
+    const other = await openTab(0, cluster.urlAt(1));
+    await openAs(other, pageAt(cluster, 1), await addUser(cluster, "Kari", "editor"));
+    const isThere = (url: URL) => url.hostname === "127.0.0.1";
+    await ann.page.context().route(isThere, (route) => route.abort());
+    await ann.choose("sign-out");
+    await ann.says("cover", /Signed out at localhost\./);
+    await ann.says("unfinished-sign-out", /has not reached 127\.0\.0\.1/);
+    await other.says("me", /Kari/);
+    await ann.page.context().unroute(isThere);
+    await other.the("secret").waitFor();
+    await ann.the("secret").waitFor();
+    await ann.says("unfinished-sign-out", /^$/);
+    await Promise.all([ann.page.close(), other.page.close()]);
+  },
+);
+
+scenario(
   "signing out ends what stands for the secret at a host which it cannot reach",
   { layout, people: 1 },
   async ({ ann, cluster, openTab }) => {

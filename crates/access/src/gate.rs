@@ -176,7 +176,7 @@ impl Gate {
     fn identify_at(&self, secret: &str, date_and_doubt_us: (u64, u64)) -> Result<User, Denied> {
         match Claims::read(secret) {
             Some((claims, _))
-                if blake3::hash(self.sign(&claims).as_bytes()) == blake3::hash(secret.as_bytes()) =>
+                if blake3::hash(self.sign(claims).as_bytes()) == blake3::hash(secret.as_bytes()) =>
             {
                 self.judge(claims, date_and_doubt_us)
             }
@@ -300,12 +300,12 @@ impl Gate {
         NewToken { token: self.sign(claims), id: id_text(claims.id), expires_s: claims.expires_s }
     }
 
-    fn sign(&self, claims: &Claims) -> String {
-        let claims = claims.to_string();
-        format!("{claims}.{}", blake3::keyed_hash(&self.0.signing_key, claims.as_bytes()))
+    pub(crate) fn sign(&self, text: impl ToString) -> String {
+        let text = text.to_string();
+        format!("{text}.{}", blake3::keyed_hash(&self.0.signing_key, text.as_bytes()))
     }
 
-    fn judge(&self, claims: Claims, (date_us, doubt_us): (u64, u64)) -> Result<User, Denied> {
+    pub(crate) fn judge(&self, claims: Claims, (date_us, doubt_us): (u64, u64)) -> Result<User, Denied> {
         let directory = self.directory();
         if claims.author == Author::SECRET {
             let stands = claims.stored.is_some_and(|it| !directory.secret_sign_outs.have_missed(it));

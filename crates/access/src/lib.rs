@@ -25,5 +25,6 @@ pub use loft_wire::{Author, Role};
 pub use provider::{Begin, Begun, Finish, Provider};
 pub use quota::Pass;
 pub use scope::{Guarded, Scope};
+pub use sign_outs::Slip;
 pub use user::{AnyLayout, Diagnosis, User, bearer};
 pub use users::{Ceiling, ListedToken, ListedUser, Listing, Users};

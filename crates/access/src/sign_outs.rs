@@ -1,16 +1,21 @@
 //! Ending the tokens that a browser has stored at hosts which its sign-out could not reach.
 //!
 //! A browser keeps each host's storage apart, so nothing tells it from its user's other browsers at such a host. Theirs end too.
+//!
+//! A browser that cannot tell the cluster must forget its token all the same. So it holds a **slip**, which is good for nothing but
+//! one sign-out, and hands that in when it can.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use loft_wire::{Author, Claims, Role, StoredAt};
 use serde::{Deserialize, Serialize};
 
-use crate::{User, Users};
+use crate::{Denied, Gate, User, Users};
 
 /// Any further ones count as missed.
 const MAX_HOSTS: usize = 128;
+/// So many of a user's slips are remembered as handed in.
+const MAX_SPENT: usize = 32;
 
 /// Like the secret, the token that stands for it does not expire.
 const FOR_THE_SECRET: Claims = Claims {
@@ -28,6 +33,45 @@ pub(crate) struct SignOuts {
     count: u32,
     /// For each host that the last has reached, the number of the last that missed it.
     reached: BTreeMap<u64, u32>,
+    /// The numbers of the latest slips.
+    #[serde(default)]
+    spent: VecDeque<u32>,
+}
+
+/// What a slip says.
+pub struct Slip {
+    claims: Claims,
+    number: u32,
+}
+
+impl Gate {
+    /// Signs a slip for a user's browser. `number` is random.
+    pub fn issue_slip(&self, user: &User, number: u32) -> String {
+        self.sign_slip(&Slip { claims: claims_of(user), number })
+    }
+
+    /// Checks one. It is good for as long as the token that its user gave the browser.
+    pub fn read_slip(&self, text: &str) -> Result<Slip, Denied> {
+        let read = |(number, token): (&str, &str)| {
+            Some(Slip { number: number.parse().ok()?, claims: Claims::read(token)?.0 })
+        };
+        let is_signed =
+            |it: &Slip| blake3::hash(self.sign_slip(it).as_bytes()) == blake3::hash(text.as_bytes());
+        let slip = text.split_once('.').and_then(read).filter(is_signed);
+        let slip = slip.ok_or(Denied::SignIn("the slip is damaged, or is another cluster's"))?;
+        if slip.claims.author != Author::SECRET {
+            self.judge(Claims { stored: None, ..slip.claims }, self.date_and_doubt_us())?;
+        }
+        Ok(slip)
+    }
+
+    fn sign_slip(&self, Slip { claims, number }: &Slip) -> String {
+        self.sign(format_args!("{number}.{claims}"))
+    }
+}
+
+fn claims_of(user: &User) -> Claims {
+    user.claims.or(user.stand_in).unwrap_or(FOR_THE_SECRET)
 }
 
 impl SignOuts {
@@ -52,7 +96,7 @@ fn hash_of(host: &str) -> u64 {
 impl Users {
     /// The claims for a page at a host to store, unless it has them. One that it has stored already is older than any sign-out.
     pub fn to_store(&self, user: &User, host: &str, is_new: bool) -> Option<Claims> {
-        let claims = &user.claims.or(user.stand_in).unwrap_or(FOR_THE_SECRET);
+        let claims = &claims_of(user);
         let sign_outs = match claims.author {
             Author::SECRET => &self.secret_sign_outs,
             author => &self.accounts.get(&author)?.sign_outs,
@@ -64,13 +108,31 @@ impl Users {
 
     /// Ends what a user's browsers have stored, but at the hosts where the one that signs out can forget its own.
     pub fn end_stored_tokens(&mut self, author: Author, reached: &[String]) {
-        let old = match author {
+        let own = self.sign_outs_of(author);
+        let reached = reached.iter().take(MAX_HOSTS).map(|it| hash_of(it));
+        own.reached = reached.map(|host| (host, own.last_to_miss(host))).collect();
+        own.count = own.count.saturating_add(1);
+    }
+
+    /// Makes the sign-out that a slip stands for, unless it has been handed in before.
+    pub fn hand_in(&mut self, Slip { claims, number }: &Slip, reached: &[String], now_s: u64) {
+        let spent = &mut self.sign_outs_of(claims.author).spent;
+        if spent.contains(number) {
+            return;
+        }
+        spent.push_front(*number);
+        spent.truncate(MAX_SPENT);
+        if claims.author != Author::SECRET {
+            self.sign_out(claims, now_s);
+        }
+        self.end_stored_tokens(claims.author, reached);
+    }
+
+    fn sign_outs_of(&mut self, author: Author) -> &mut SignOuts {
+        match author {
             Author::SECRET => &mut self.secret_sign_outs,
             _ => &mut self.account(author).sign_outs,
-        };
-        let reached = reached.iter().take(MAX_HOSTS).map(|it| hash_of(it));
-        let reached = reached.map(|host| (host, old.last_to_miss(host))).collect();
-        *old = SignOuts { count: old.count.saturating_add(1), reached };
+        }
     }
 }
 
@@ -103,6 +165,36 @@ mod tests {
         gate.learn(1, Users::read(entries).unwrap());
         assert_eq!(["secret", &at_a, &at_b].map(|it| gate.admit(it, "main").is_ok()), [true, true, false]);
         assert!(gate.confirm(&browser).is_err(), "an open connection ends too");
+    }
+
+    #[test]
+    fn a_slip_is_good_for_one_sign_out_and_nothing_else() {
+        let (gate, mut users) = (Gate::new(&serde_json::from_str(CLUSTER).unwrap()), Users::default());
+        gate.set_date(0, 0);
+        users.add("ann", Role::Editor).unwrap();
+        let ann = users.sign_in("ann", 0, 1_000, 1).unwrap();
+        gate.learn(1, users.clone());
+        let holder = gate.admit("secret", "main").unwrap();
+        for (version, user) in [(2, holder), (3, showing(ann))] {
+            let at_b = gate.issue(&users.to_store(&user, "b", true).unwrap()).token;
+            let text = gate.issue_slip(&user, 7);
+            for wrong in [&at_b, &format!("7.{at_b}"), &text.replacen('7', "8", 1), ""] {
+                assert!(gate.read_slip(wrong).is_err(), "{wrong}");
+            }
+            assert_eq!(
+                [&at_b, &text, &text[2..]].map(|it| gate.admit(it, "main").is_ok()),
+                [true, false, false]
+            );
+
+            let slip = gate.read_slip(&text).unwrap();
+            users.hand_in(&slip, &["a".into()], 0);
+            let after = users.clone();
+            users.hand_in(&slip, &[], 0);
+            assert!(users == after, "it was good for a second");
+            gate.learn(version, after);
+            assert!(gate.admit(&at_b, "main").is_err());
+        }
+        assert!(gate.admit_claims(ann).is_err(), "a sign-in through the provider is revoked");
     }
 
     #[test]

@@ -7,9 +7,9 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use axum::extract::State;
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use axum::{Extension, Json};
-use loft_access::{Begin, Begun, Denied, Finish, Grant, NewToken, Provider, User, Users};
+use loft_access::{Begin, Begun, Denied, Finish, Grant, NewToken, Provider, User, Users, bearer};
 use loft_link::{Caller, Place, Places};
 use loft_wire::Level;
 use serde::Deserialize;
@@ -108,6 +108,22 @@ pub async fn sign_out(
     update(&node, |directory| {
         user.claims.iter().for_each(|claims| directory.sign_out(claims, node.gate.now_s()));
         body.iter().for_each(|it| directory.end_stored_tokens(user.author, &it.reached));
+        Ok(())
+    })
+    .await?;
+    super::spreading::spread(&node).await;
+    Ok(())
+}
+
+/// A sign-out by a browser that has forgotten its token, and shows a [slip](loft_access::Slip) in its place.
+pub async fn hand_in(
+    State(node): State<Arc<Node>>,
+    headers: HeaderMap,
+    Json(SignOut { reached }): Json<SignOut>,
+) -> Result<(), Failure> {
+    let slip = node.gate.read_slip(bearer(&headers)?)?;
+    update(&node, |directory| {
+        directory.hand_in(&slip, &reached, node.gate.now_s());
         Ok(())
     })
     .await?;

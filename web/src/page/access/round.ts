@@ -1,41 +1,67 @@
 /**
  * Signing out at the cluster's other hosts. A browser lets unrelated ones, such as two IP addresses, share no cookie. So the
  * tab that signed out visits each that answers, and the page there steps back in the tab's history, which leads nowhere else.
+ * One that does not answer is visited once it does.
  */
 
 import type { Node } from "../../model/messages";
-import { ownPath, takeFromAddress } from "../address";
+import { firstLayout, ownPath, takeFromAddress } from "../address";
 import { chooseSecret, settleSecrets } from "./secret";
 import { noteSignOut, settleSignOuts } from "./sign-outs";
 
 /** The pages that are still to be visited. */
 const ROUND = "loft/sign-out-round";
+/** With a page, it marks one that the browser has yet to visit, in this round or a later one. */
+const OWED = `loft/${firstLayout}/visit/`;
 const PATIENCE_MS = 2000;
 /** So many fit a request. */
 const MOST_HOSTS = 128;
 
-/** One that a cookie of this host's surely reaches. */
-function isRelated(host: string): boolean {
+/** Whether a cookie of one host's surely reaches another. */
+function isRelated(host: string, other = location.hostname): boolean {
   const parent = (name: string) => /^[^.]+\.(.+\..*[a-z])$/.exec(name)?.[1] ?? name;
-  return parent(host) === parent(location.hostname);
+  return parent(host) === parent(other);
 }
 
 const pagesOf = (nodes: Node[]) =>
   nodes.map(({ address }) => new URL(`//${address}${ownPath}`, location.href));
 
+const hostOf = (page: string) => new URL(page).hostname;
+
+const owedPages = () =>
+  Object.keys(localStorage).flatMap((key) => (key.startsWith(OWED) ? [key.slice(OWED.length)] : []));
+
+/** The hosts that a sign-out here reaches by its cookie, and by visits to some pages. */
+export function hostsReached(nodes: Node[], visited: string[] = []): string[] {
+  const reached = pagesOf(nodes).filter((page) => isRelated(page.hostname) || visited.includes(String(page)));
+  return [...new Set([location, ...reached].map(({ hostname }) => hostname))].slice(0, MOST_HOSTS);
+}
+
+const unrelatedPages = (nodes: Node[]) => pagesOf(nodes).filter(({ hostname }) => !isRelated(hostname));
+
 /** The hosts that a sign-out here reaches. The cluster ends the tokens that are stored at any other. */
 export async function hostsInReach(nodes: Node[]): Promise<string[]> {
-  const pages = pagesOf(nodes);
-  const visited = await answering(pages.filter(({ hostname }) => !isRelated(hostname)).map(String));
-  const reached = pages.filter((page) => isRelated(page.hostname) || visited.includes(String(page)));
-  return [...new Set([location, ...reached].map(({ hostname }) => hostname))].slice(0, MOST_HOSTS);
+  return hostsReached(nodes, await answering(unrelatedPages(nodes).map(String)));
 }
 
 /** Leaves the round for this tab's next load. */
 export function planRound(cluster: string, nodes: Node[]): void {
-  const unrelated = pagesOf(nodes).filter(({ hostname }) => !isRelated(hostname));
   const mark = new URLSearchParams({ "signed-out": cluster });
-  sessionStorage.setItem(ROUND, JSON.stringify(unrelated.map((page) => `${page}#${mark}`)));
+  for (const page of unrelatedPages(nodes)) localStorage.setItem(`${OWED}${page}#${mark}`, "");
+  sessionStorage.setItem(ROUND, JSON.stringify(owedPages()));
+}
+
+/** The same for the hosts that a round has missed, if any answers now. Says whether one does. */
+export async function planLateRound(): Promise<boolean> {
+  const pages = await answering(owedPages());
+  if (pages.length > 0) sessionStorage.setItem(ROUND, JSON.stringify(pages));
+  return pages.length > 0;
+}
+
+export const missedHosts = () => [...new Set(owedPages().map(hostOf))].sort();
+
+export function forgetMissed(): void {
+  for (const page of owedPages()) localStorage.removeItem(OWED + page);
 }
 
 async function answering(pages: string[]): Promise<string[]> {
@@ -54,11 +80,13 @@ export async function goRound(): Promise<boolean> {
     history.back();
     return history.length > 1;
   }
-  const [next, ...rest] = await answering(JSON.parse(sessionStorage.getItem(ROUND) ?? "[]"));
+  const planned: string[] = JSON.parse(sessionStorage.getItem(ROUND) ?? "[]");
+  const [next, ...rest] = await answering(owedPages().filter((page) => planned.includes(page)));
   sessionStorage.removeItem(ROUND);
   if (next === undefined) return false;
-  const others = rest.filter((page) => new URL(page).hostname !== new URL(next).hostname);
-  sessionStorage.setItem(ROUND, JSON.stringify(others));
+  sessionStorage.setItem(ROUND, JSON.stringify(rest));
+  for (const page of owedPages())
+    if (isRelated(hostOf(page), hostOf(next))) localStorage.removeItem(OWED + page);
   // Until a page has loaded, the next takes its place in the history.
   if (document.readyState !== "complete") await new Promise((resolve) => addEventListener("load", resolve));
   addEventListener("pageshow", ({ persisted }) => persisted && location.reload());

@@ -84,6 +84,11 @@ export function storedSecrets(): string[] {
   return items.filter(([key]) => /^\/\d+$/.test(key.slice(LATEST.length))).map(([, secret]) => secret);
 }
 
+/** The slip that the cluster gave for a stored secret, if it gave any. */
+export function slipFor(stored: string): string | undefined {
+  return allWelcomes(WELCOMES).find(({ secret }) => secret === stored)?.welcome.slip;
+}
+
 export function dropSecret(): void {
   chosen = "";
 }
@@ -160,11 +165,11 @@ const welcomes = (prefix: string): Remembered[] =>
   );
 
 /** The chosen secret takes over from its user's last in every layout. So the end of that one shuts none. */
-function renewWelcomes({ cluster, user: { number, token, expires_s } }: Welcome): void {
+function renewWelcomes({ cluster, slip, user: { number, token, expires_s } }: Welcome): void {
   for (const { key, welcome } of allWelcomes(WELCOMES)) {
     if (welcome.cluster !== cluster || welcome.user.number !== number) continue;
     Object.assign(welcome.user, { token, expires_s });
-    change({ [key]: JSON.stringify({ secret: chosen, welcome }) });
+    change({ [key]: JSON.stringify({ secret: chosen, welcome: { ...welcome, slip } }) });
   }
 }
 

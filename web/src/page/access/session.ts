@@ -2,7 +2,7 @@
 
 import type { Node } from "../../model/messages";
 import { count } from "../../model/words";
-import { layout, releaseName } from "../address";
+import { layout, ownPath, releaseName } from "../address";
 import { h } from "../dom";
 import { download } from "../download";
 import { erase } from "../keeping";
@@ -10,22 +10,23 @@ import { layoutsWithUnsaved } from "../left-behind";
 import { forgetOffline } from "../offline";
 import { cover, showCover } from "../panels/cover";
 import { button } from "../panels/dialog";
-import { request } from "../server";
 import { keepEdits } from "../unsaved";
 import { ask, latest, stopWorker } from "../worker";
-import { hostsInReach, planRound } from "./round";
+import { hostsInReach, hostsReached, planRound } from "./round";
 import {
   dropSecret,
   forgetSecretsEverywhere,
   secret,
   settleSecrets,
+  slipFor,
   storedSecrets,
   withdrawOffer,
 } from "./secret";
 import { settleSignOuts } from "./sign-outs";
+import { dropSlip, isEnded, keepSlip, TELLING_MS, tell } from "./slips";
 
-const SIGN_OUT_MS = 5000;
 const FAREWELL = "loft/farewell";
+const REACH = "loft/sign-out-reach";
 
 export const ROLES = ["viewer", "editor", "administrator"] as const;
 export type Role = (typeof ROLES)[number];
@@ -55,6 +56,8 @@ export type Welcome = {
   people?: string[];
   /** The browser's own, to keep in place of the one that it has shown. */
   token_to_store?: string;
+  /** What tells the cluster of a sign-out after the token has been forgotten. */
+  slip?: string;
 };
 
 /** Known before any panel is built. Until then it allows nothing. */
@@ -91,29 +94,55 @@ export function canComment(): boolean {
   return me.may_comment && releaseName() === null;
 }
 
-/** Signs out every tab of this browser, whether or not the cluster can be told to end the token. */
+/** Secrets, each with its slip. */
+type Forgotten = Map<string, string | undefined>;
+
+/** Signs out every tab of this browser, whether or not the cluster can be told yet. */
 export function signOut(): Promise<void> {
-  const secrets = storedSecrets();
+  const forgotten: Forgotten = new Map([secret(), ...storedSecrets()].map((it) => [it, slipFor(it)]));
+  keepSlips(forgotten, hostsReached(nodes));
   forgetSecretsEverywhere();
   planRound(cluster, nodes);
-  return leave(secrets);
+  return leave(() => tellCluster(forgotten));
 }
 
-async function tellCluster(secrets: string[]): Promise<void> {
-  const body = JSON.stringify({ reached: await hostsInReach(nodes) });
-  const tell = (secret: string) => {
-    const headers = { authorization: `Bearer ${secret}`, "content-type": "application/json" };
-    return request("sign-out", { method: "POST", headers, body, signal: AbortSignal.timeout(SIGN_OUT_MS) });
-  };
-  await Promise.allSettled([...new Set(secrets)].map(tell));
+function keepSlips(forgotten: Forgotten, reached: string[]): void {
+  const routes = ["", ...nodes.map(({ address }) => `//${address}${ownPath}`)].map(
+    (it) => `${it}sign-out/slip`,
+  );
+  for (const slip of forgotten.values()) if (slip) keepSlip(slip, { reached, routes });
 }
 
-/** What this tab had to say as it signed out, if anything. */
-export function takeFarewell(): string {
-  const farewell = sessionStorage.getItem(FAREWELL) ?? "";
-  sessionStorage.removeItem(FAREWELL);
-  return farewell;
+async function tellCluster(forgotten: Forgotten): Promise<void> {
+  const reached = await hostsInReach(nodes);
+  keepSlips(forgotten, reached);
+  const isSeenTo = ([secret, slip]: [string, string | undefined]) =>
+    tell("sign-out", secret, reached).then(
+      () => {
+        if (slip) dropSlip(slip);
+        return true;
+      },
+      (error) => slip !== undefined || isEnded(error),
+    );
+  const rest = (await Promise.all([...forgotten].map(isSeenTo))).every(Boolean)
+    ? "Anybody else who signed in at another address in this browser must sign out there."
+    : "The cluster could not be told, so sign out at any other address too, or have your token revoked.";
+  sessionStorage.setItem(REACH, `Signed out at ${reached.join(", ")}. ${rest}`);
 }
+
+const tellOfOwnSecret = async () => tell("sign-out", secret(), await hostsInReach(nodes));
+
+function take(key: string): string {
+  const item = sessionStorage.getItem(key) ?? "";
+  sessionStorage.removeItem(key);
+  return item;
+}
+
+/** What this tab had to say of unsaved edits as it signed out, if anything. */
+export const takeFarewell = () => take(FAREWELL);
+
+/** How far this tab's sign-out has reached, if it has just made one. */
+export const takeReach = () => take(REACH);
 
 function noteFarewell(unsaved: number, layouts: string[]): void {
   const others = layouts.filter((it) => it !== layout);
@@ -146,8 +175,8 @@ async function shut(): Promise<void> {
   document.body.inert = false;
 }
 
-/** This tab's part in signing out. `others` are secrets that the cluster is to hear of besides its own. */
-export async function leave(others: string[] = []): Promise<void> {
+/** This tab's part in signing out. */
+export async function leave(tellCluster: () => Promise<unknown> = tellOfOwnSecret): Promise<void> {
   withdrawOffer();
   const kept = keepEdits();
   document.body.inert = true;
@@ -156,9 +185,9 @@ export async function leave(others: string[] = []): Promise<void> {
   const unsaved = canStore ? own + elsewhere + withheld : 0;
   noteFarewell(unsaved, []);
   // A frozen tab can hold up a database, whose work then goes on without this one.
-  const late = new Promise((resolve) => setTimeout(resolve, SIGN_OUT_MS));
+  const late = new Promise((resolve) => setTimeout(resolve, TELLING_MS));
   await Promise.allSettled([
-    tellCluster([secret(), ...others]),
+    tellCluster(),
     settleSignOuts(),
     settleSecrets(),
     Promise.race([erase(() => true), late]),

@@ -31,7 +31,8 @@ import {
   wasExchanged,
   withdrawOffer,
 } from "./secret";
-import { beginSession, canEdit, leave, me, takeFarewell, type Welcome } from "./session";
+import { beginSession, canEdit, leave, me, takeFarewell, takeReach, type Welcome } from "./session";
+import { finishSigningOut, unfinishedSignOut } from "./unfinished";
 import { askWelcome, askWhyRefused, eraseWithoutRole, welcome } from "./welcome";
 
 const ASK_AGAIN_MS = 10_000;
@@ -110,6 +111,7 @@ export async function signIn(): Promise<Welcome | null> {
   let problem = "";
   let others: HTMLElement | undefined;
   addEventListener("hashchange", followLink);
+  finishSigningOut();
   try {
     await returnFromProvider();
     const [given, invitation] = [takeFromAddress("secret"), takeFromAddress("invitation")];
@@ -138,7 +140,9 @@ export async function signIn(): Promise<Welcome | null> {
       others = layoutList(layouts);
     }
   }
-  showCover(`Sign in to ${layout}`, others, controls(problem || takeFarewell()));
+  const reach = h("p", { class: "note" }, takeReach());
+  const unfinished = unfinishedSignOut(() => !cover.querySelector("input")?.value);
+  showCover(`Sign in to ${layout}`, others, reach, unfinished, controls(problem || takeFarewell()));
   cover.querySelector("input")?.focus();
   return null;
 }
