@@ -14,3 +14,17 @@ that too. The judge does not: there, being stuck permits an ordered rebase, and 
 
 The first guess was the new pacing of deposits and dials, which had landed just before. The messages showed instead a welcome with
 no layout after it, and every server refusing deposits because it could serve the copy.
+
+## The judge did the same
+
+That fix had no scenario. Writing one showed that the judge's rebuild circled too. With a side of a fork lost and the register changing,
+`loft status` never said to order a rebase, and the arbiter would not have counted itself stuck enough to accept one.
+
+| option | against |
+|---|---|
+| Let the judge go by the remembered dead end | It would permit a rebase while a long answer is arriving |
+| **Start again only once the trailing copy has got past the very batch that no log has** | Chosen. Any other start meets the same dead end, so the memory of it is gone, and audit and judge have one rule |
+
+The scenarios first passed without any fix. In the test cluster a job takes less than a tick, so no tick saw the rebuild waiting for its understudy, which is what counted as progress. They now slow the trailing lane.
+
+**Tests.** `a_resender_whose_audit_needs_a_cut_off_site_can_deposit_while_rulings_keep_coming` fails without either fix, and `so_they_do_while_rulings_keep_coming` with only the first.

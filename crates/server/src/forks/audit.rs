@@ -227,7 +227,7 @@ impl Audit {
             _ => {}
         }
         cx.replica.doubts_mut().is_stuck = match &self.stage {
-            Stage::Rebuilding(_, rebuild) => rebuild.is_stuck(cx) || rebuild.is_circling(cx),
+            Stage::Rebuilding(_, rebuild) => rebuild.is_stuck(cx),
             _ => sources.settlement.is_hopeless(cx),
         };
         self.orphans.watch(cx);

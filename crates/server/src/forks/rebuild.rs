@@ -4,7 +4,6 @@
 //! settlement could.
 
 use loft_settlement::Understudy;
-use loft_wire::Vector;
 
 use super::{Asked, Merge, Round};
 use crate::context::Context;
@@ -51,27 +50,16 @@ pub(crate) struct Rebuild {
     stage: Stage,
     moved_us: u64,
     reached: usize,
-    /// The batches that it had when no log had the next, and since when. Starting again is no way past that.
-    dead_end: Option<(Vector, u64)>,
-}
-
-fn has_waited(cx: &Context, since_us: u64) -> bool {
-    cx.since(since_us) >= PATIENCE_SILENCES * cx.config.silence_us
 }
 
 impl Rebuild {
     pub fn new(cx: &Context, purpose: Purpose) -> Self {
-        Self { purpose, stage: Stage::Due, moved_us: cx.now_us(), reached: 0, dead_end: None }
+        Self { purpose, stage: Stage::Due, moved_us: cx.now_us(), reached: 0 }
     }
 
     /// Whether it needs something that no server in reach has.
     pub fn is_stuck(&self, cx: &Context) -> bool {
-        has_waited(cx, self.moved_us)
-    }
-
-    /// Whether it has long been starting again without getting any further. Rulings alone can keep it at that.
-    pub fn is_circling(&self, cx: &Context) -> bool {
-        self.dead_end.as_ref().is_some_and(|&(_, since_us)| has_waited(cx, since_us))
+        cx.since(self.moved_us) >= PATIENCE_SILENCES * cx.config.silence_us
     }
 
     pub fn understudy_made(&mut self, cx: &mut Context, place: Place, understudy: Box<Understudy>) {
@@ -95,9 +83,9 @@ impl Rebuild {
     /// Goes on. Once the understudy has been given all that is visible, returns the trailing copy's last ruling.
     pub fn tick(&mut self, cx: &mut Context, sources: &mut Sources) -> Option<u64> {
         let settlement = sources.settlement;
-        if std::mem::replace(&mut self.reached, cx.reachable().count()) < self.reached {
-            (self.moved_us, self.dead_end) = (cx.now_us(), None);
-        } else if cx.is_answering(self.purpose) {
+        if std::mem::replace(&mut self.reached, cx.reachable().count()) < self.reached
+            || cx.is_answering(self.purpose)
+        {
             self.moved_us = cx.now_us();
         }
         loop {
@@ -114,7 +102,6 @@ impl Rebuild {
                 }
                 Stage::Due | Stage::Asked => return None,
             };
-            self.dead_end.take_if(|(batches, _)| !batches.covers(&replay.merge.given().batches()));
             let visible = cx.replica.visible();
             if cx.replica.ledger().rulings.epoch > replay.place.epoch {
                 self.stage = Stage::Due;
@@ -153,8 +140,8 @@ impl Rebuild {
                     cx.starved_us = Some(cx.now_us());
                     replay.round.start_again();
                     replay.next_round_us = cx.now_us() + cx.config.request_timeout_us;
-                    if !replay.merge.given().covers(&settlement.place().done) {
-                        self.dead_end.get_or_insert((replay.merge.given().batches(), self.moved_us));
+                    // Starting again is of use only if the trailing copy has got past what no log has.
+                    if settlement.place().done.at(starved) > replay.merge.loaded().at(starved) {
                         self.stage = Stage::Due;
                     }
                 }

@@ -2,10 +2,10 @@
 
 use loft_authoring::Authoring;
 use loft_layout::{Edit, Op, Request, Writer};
-use loft_server::{Checkup, Config, Lane, Notice};
+use loft_server::{Checkup, Config, Lane, Notice, Write};
 use loft_wire::{Evidence, Proof, Sent, ToServer};
 
-use crate::cluster::{Cluster, SECOND};
+use crate::cluster::{Cluster, SECOND, STEP_US};
 use crate::copy::{Copy, create, define, set};
 
 const FORKER: u64 = 77;
@@ -147,6 +147,29 @@ fn verdicts_go_on_when_one_side_is_left_only_in_refills() {
 
 #[test]
 fn verdicts_that_wait_for_a_lost_side_go_on_once_it_is_given_up_and_a_rebase_is_ordered() {
+    assert_a_rebase_ends_the_wait(|cluster, duration_us| cluster.run(duration_us));
+}
+
+#[test]
+fn so_they_do_while_rulings_keep_coming() {
+    assert_a_rebase_ends_the_wait(run_with_rulings);
+}
+
+/// Has the register changed four times a second, while each job of a trailing copy takes a few ticks.
+fn run_with_rulings(cluster: &mut Cluster, duration_us: u64) {
+    for _ in 0..4 * duration_us / SECOND {
+        let key = format!("test/{}", cluster.now_us);
+        cluster.ask(1, vec![Write { key, expected: None, value: Some("".into()) }]);
+        for _ in 0..10 {
+            for (stalled, steps) in [(Some(Lane::Trailing), 4), (None, 1)] {
+                cluster.nodes.iter_mut().for_each(|node| node.stalled = stalled);
+                cluster.run(steps * STEP_US);
+            }
+        }
+    }
+}
+
+fn assert_a_rebase_ends_the_wait(run: fn(&mut Cluster, u64)) {
     for is_abandoned in [false, true] {
         let (mut cluster, honest, twins) = start(by_patches);
         cluster.isolate(&[0]);
@@ -179,8 +202,8 @@ fn verdicts_that_wait_for_a_lost_side_go_on_once_it_is_given_up_and_a_rebase_is_
         } else {
             cluster.start(0);
         }
-        cluster.run(30 * SECOND);
-        let awaits = cluster.status(cluster.arbiter().unwrap()).awaits.unwrap();
+        run(&mut cluster, 30 * SECOND);
+        let awaits = cluster.status(cluster.arbiter().unwrap()).awaits.expect("it says what to do");
         assert!(is_pending(&cluster) && awaits.contains("loft cluster rebase"), "{awaits}");
         order_rebase(&mut cluster);
         cluster.sync(honest[1]);
@@ -447,6 +470,28 @@ fn assert_a_resender_gets_news_at(server: usize, tune: fn(&mut Config)) {
     let colleague = cluster.open(server);
     cluster.save(colleague, create("News", 1));
     cluster.until("it has the news", |it| it.copies[resender].get("News.x") == Some(1));
+}
+
+#[test]
+fn a_resender_whose_audit_needs_a_cut_off_site_can_deposit_while_rulings_keep_coming() {
+    let (mut cluster, [resender, _]) = resend_across_a_partition(|config| {
+        if config.me > 0 {
+            by_patches(config)
+        }
+    });
+    cluster.is_lost = |message| crate::cluster::is_a("Ask(Items", message);
+    cluster.cut.clear();
+    cluster.until("both are patched", |it| [1, 2].iter().all(|&server| it.noticed(server, is_merge)));
+    cluster.isolate(&[0]);
+    cluster.is_lost = |_| false;
+    cluster.copies[resender].connection = None;
+    cluster.edit(resender, create("Late", 1));
+    run_with_rulings(&mut cluster, 20 * SECOND);
+    let rulings = cluster.status(1).trailing_rulings;
+    cluster.deposit_at(resender, 1);
+    run_with_rulings(&mut cluster, 2 * SECOND);
+    assert!(cluster.status(1).in_doubt && cluster.status(1).trailing_rulings > rulings);
+    assert!(cluster.copies[resender].unsaved.is_empty(), "it cannot save");
 }
 
 #[test]
