@@ -71,4 +71,17 @@ Another 8,000 seeds, from place 310,000, were run for the notices. Three failed 
 
 ## Notices that stayed
 
-Of 6,000 seeds from place 900,000, at `cbd3fa48`, one failed. In 2405900080, a run with forks, `Inbox` found that a copy still showed six notices at rest. The seed passes at `79223ee4`, where the run differs. It is not traced, and has no scenario.
+Of 6,000 seeds from place 900,000, at `cbd3fa48`, one failed. In 2405900080, a run with forks, `Inbox` found that a copy still showed six notices at rest. The seed passes at `79223ee4`, where the run differs. The fault was the simulator's, and forks had no part in it.
+
+The copy's server had been filling a gap for seconds, and was the last to settle. The run was taken to be at rest in the 400 µs between that server's worker reading the first page and the poll that sent it. Run on, the seed has the page arrive 0.4 ms later, and passes.
+The wait knew only of pages that had said there were more.
+
+My first guess was a page on the wire. Waiting for those changed nothing, and a list of the pending events showed the poll.
+
+| option | against |
+|---|---|
+| Have each copy `sync` once more | It would hide a server that sends no page unasked |
+| Run on for a while | Any span is a guess, and a stalled connection outlasts it |
+| **Wait for every stage of a page** | Chosen: a frame of an inbox on any connection, and an input that a server, relay or copy has yet to act on |
+
+**Test.** `at_every_moment_that_counts_as_the_end_of_a_run_the_copies_have_their_inboxes` goes one event at a time with a slow inbox lane, so it needs no luck.

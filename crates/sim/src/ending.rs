@@ -60,9 +60,7 @@ impl World<'_> {
         self.wait_until(Check::Liveness, Self::why_not_whole)?;
         self.wait_until(Check::Bounded, |world| world.why_not_shrunk().or_else(|| world.why_over_budget()))?;
         self.wait_until(Check::Bounded, Self::why_relays_not_at_rest)?;
-        self.wait_until(Check::Liveness, |world| {
-            world.why_not_at_rest().or_else(|| world.why_unsaved()).or_else(|| world.why_reading())
-        })?;
+        self.wait_until(Check::Liveness, Self::why_not_over)?;
         note!(self, Story, "AT REST");
         self.check_result()
     }
@@ -236,10 +234,8 @@ impl World<'_> {
         behind.map(|copy| format!("c{copy} is not level with the servers")).or_else(|| self.why_not_synced())
     }
 
-    fn why_reading(&self) -> Option<String> {
-        let is_reading = |&copy: &usize| self.desks[copy].readings.values().next_back() == Some(&true);
-        let reader = self.running_copies().into_iter().find(is_reading)?;
-        Some(format!("c{reader} has not read its inbox to the end"))
+    pub fn why_not_over(&self) -> Option<String> {
+        self.why_not_at_rest().or_else(|| self.why_unsaved()).or_else(|| self.why_reading())
     }
 
     fn why_not_whole(&self) -> Option<String> {
@@ -278,7 +274,7 @@ impl World<'_> {
         })
     }
 
-    fn check_result(&mut self) -> Checked {
+    pub fn check_result(&mut self) -> Checked {
         let first = self.present()[0];
         let status = self.status(first).expect("at rest, every server runs");
         let expected = match self.history.has_forked() {

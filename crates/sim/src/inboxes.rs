@@ -5,12 +5,13 @@ use std::collections::BTreeSet;
 use loft_layout::{Layout, Request};
 use loft_record::Inbox;
 use loft_server::Lane;
-use loft_wire::{Author, Claims, Role};
+use loft_wire::{Author, Claims, Decoder, FromRelay, Role, ToCopy, ToRelay, ToServer};
 
 use crate::checks::claims::Placed;
 use crate::checks::{Check, Checked, ensure, inbox};
+use crate::connections::Direction;
 use crate::dice::Topic;
-use crate::world::World;
+use crate::world::{Event, World};
 
 const USERS: u64 = 3;
 
@@ -27,7 +28,44 @@ pub fn secret_for(seed: u64, earlier: Option<Author>) -> String {
     }
 }
 
+/// Whether a frame is a part of following an inbox.
+fn is_of_an_inbox(direction: Direction, frame: &[u8]) -> bool {
+    match direction {
+        Direction::ToServer => matches!(
+            Decoder::default().push(frame),
+            Ok(Some(ToServer::Inbox(_) | ToServer::Relay(FromRelay::Read(_))))
+        ),
+        Direction::ToCopy => matches!(
+            Decoder::default().push(frame),
+            Ok(Some(ToCopy::Inbox { .. } | ToCopy::Relay(ToRelay::Grown(_) | ToRelay::Page { .. })))
+        ),
+    }
+}
+
 impl World<'_> {
+    /// No vector shows that a page, or the request for one, is still to be sent or to arrive.
+    pub fn why_reading(&self) -> Option<String> {
+        let is_reading = |&copy: &usize| self.desks[copy].readings.values().next_back() == Some(&true);
+        let unread = self.running_copies().into_iter().find(is_reading);
+        let under_way = |event: &Event| match *event {
+            Event::Frame { connection, direction, frame: Some(ref frame) }
+                if is_of_an_inbox(direction, frame) =>
+            {
+                Some(format!("{} has a message of an inbox on its way", self.connections[connection].caller))
+            }
+            Event::Poll { server, .. } if self.machines[server].process.as_ref()?.has_input => {
+                Some(format!("s{server} has yet to act on its inputs"))
+            }
+            Event::Relay(relay, _) if self.posts[relay].has_input() => {
+                Some(format!("r{relay} has yet to act on its inputs"))
+            }
+            Event::Advance { copy } => Some(format!("c{copy} has yet to act on its inputs")),
+            _ => None,
+        };
+        let unread = unread.map(|copy| format!("c{copy} has not read its inbox to the end"));
+        unread.or_else(|| self.queue.pending().find_map(under_way))
+    }
+
     fn inbox_at(&self, server: usize, user: Author) -> Option<Inbox> {
         let process = self.machines[server].process.as_ref()?;
         let (record, mut stacks) = process.workers[Lane::Trailing as usize].record()?;
@@ -79,5 +117,43 @@ impl World<'_> {
             shown.is_open(&entries)?;
         }
         inbox::follow_the_rule(&self.history, placed, at_rest, &entries, &mut self.tally)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use loft_layout::Value;
+
+    use super::*;
+    use crate::queue::SECOND;
+
+    /// Pages are slow to be read, so they are the last thing to happen.
+    #[test]
+    fn at_every_moment_that_counts_as_the_end_of_a_run_the_copies_have_their_inboxes() -> Checked {
+        let options = crate::Options::default();
+        for has_relays in [false, true] {
+            let mut worlds = (0..1_000).map(|seed| World::new(seed, &options));
+            let mut world = worlds.find(|it| it.scenario.servers() == 1 && it.scenario.is_calm()).unwrap();
+            (world.storming, world.has_relays) = (false, has_relays);
+            world.create_nodes()?;
+            world.machines[0].slow_until_us[Lane::Inbox as usize] = u64::MAX;
+            let copies = [world.open_copy(0, None, None)?, world.open_copy(0, None, None)?];
+            world.run_for(3 * SECOND)?;
+            world.edit(0, &Request::Create { shape: "A".into(), kind: "box".into(), values: Vec::new() })?;
+            for attribute in ["A.x", "A.y", "A.w", "A.h"] {
+                world.run_for(SECOND)?;
+                for copy in copies {
+                    let values = vec![(attribute.into(), Value::Number(1 + copy as i64))];
+                    world.edit(copy, &Request::Set { values })?;
+                }
+                while world.why_not_over().is_some() {
+                    let event = world.queue.pop_until(600 * SECOND).expect("it comes to rest");
+                    world.dispatch(event)?;
+                }
+                world.check_result()?;
+            }
+            assert_eq!(world.desks[0].copy().inbox().iter().flat_map(|it| &it.keys).count(), 4);
+        }
+        Ok(())
     }
 }

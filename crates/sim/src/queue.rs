@@ -41,6 +41,11 @@ impl<E> Queue<E> {
         self.at(self.now_us + delay_us, event);
     }
 
+    /// The events still to come, in no order.
+    pub fn pending(&self) -> impl Iterator<Item = &E> {
+        self.slots.iter().flatten()
+    }
+
     /// Takes the next event due by `limit_us` and moves time to it. If there is none, time moves to the limit.
     pub fn pop_until(&mut self, limit_us: u64) -> Option<E> {
         match self.heap.peek() {

@@ -41,6 +41,13 @@ pub struct Post {
     runs: u64,
 }
 
+impl Post {
+    /// Whether its relay has yet to act on a frame.
+    pub fn has_input(&self) -> bool {
+        self.process.as_ref().is_some_and(|it| it.has_input)
+    }
+}
+
 struct Process {
     relay: Relay,
     /// While it is paused, what has arrived for it.
@@ -48,6 +55,8 @@ struct Process {
     /// Its connections to servers.
     uplinks: BTreeMap<Link, usize>,
     poll_us: u64,
+    /// A frame has come since its last poll.
+    has_input: bool,
 }
 
 impl World<'_> {
@@ -112,7 +121,8 @@ impl World<'_> {
                 self.poll_relay_by(relay, now_us);
             }
             (RelayEvent::Poll { .. } | RelayEvent::Vet { .. }, Some(_)) => {}
-            (RelayEvent::Frame { connection, direction, frame }, Some(_)) => {
+            (RelayEvent::Frame { connection, direction, frame }, Some(process)) => {
+                process.has_input = true;
                 match direction {
                     Direction::ToServer => self.relay_hears_copy(relay, connection, frame),
                     Direction::ToCopy => self.relay_hears_server(relay, connection, frame),
@@ -144,6 +154,7 @@ impl World<'_> {
             paused: None,
             uplinks: BTreeMap::new(),
             poll_us: u64::MAX,
+            has_input: false,
         });
         self.poll_relay_by(relay, now_us);
     }
@@ -234,6 +245,7 @@ impl World<'_> {
     }
 
     fn poll_relay(&mut self, relay: usize) {
+        self.relay_process(relay).has_input = false;
         let (now_us, Post { site, runs: run, .. }) = (self.now_us(), &self.posts[relay]);
         let (site, run) = (*site, *run);
         for action in self.relay_process(relay).relay.poll(now_us) {

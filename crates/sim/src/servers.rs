@@ -65,6 +65,8 @@ pub struct Process {
     pub has_met_old_disk: bool,
     /// The cluster's, once it has heard.
     pub level: Option<Level>,
+    /// A worker or a connection has given it something since its last poll.
+    pub has_input: bool,
     started_us: u64,
     poll_us: u64,
     /// The jobs that wait for each lane, or `None` if it is idle.
@@ -178,6 +180,7 @@ impl World<'_> {
             has_caught_up: false,
             began_new,
             has_been_checked: false,
+            has_input: false,
             has_met_old_disk: false,
             level: None,
             started_us,
@@ -282,6 +285,7 @@ impl World<'_> {
             waiting.push(event);
             return Ok(());
         }
+        process.has_input |= matches!(event, Event::Worked { .. } | Event::Frame { .. });
         match event {
             Event::Poll { run, .. } | Event::Work { run, .. } | Event::Worked { run, .. }
                 if run != machine.runs =>
@@ -383,7 +387,7 @@ impl World<'_> {
             }
         }
         let process = self.process(server);
-        process.poll_us = u64::MAX;
+        (process.poll_us, process.has_input) = (u64::MAX, false);
         let deadline_us = process.server.next_deadline_us().saturating_add(process.started_us);
         let level = process.server.register().and_then(|it| it.level());
         self.poll_by(server, deadline_us);
