@@ -84,3 +84,26 @@ Two pairs of runs show why the first five rows cannot be mended. In each pair ev
 - The one before needs proof that the author had every earlier edit near the write. A ruling gives that for a group that has been quiet since, so it could spare the usual case of a group, though not the first case. It needs a record of when each group last changed, and a solve at the edit, and an overdue edit can overturn it. It removes under a third of the needless notices even with perfect proof.
 
 Neither was built. Both put work on every edit to spare one click, after two people have chosen the same micrometre unaware of each other.
+
+## Groups
+
+The settled case of a group needed nothing new in an edit. The earlier analysis asked for a solve at each edit, and a record of when each group last changed. Neither is needed if the question is put only for a write that is about to be told as lost.
+
+A cut lists the settled writes that edits displace, with the rulings that their authors had. A fallen write goes with one of those if that author had it too, both attributes have since moved by the same distance, and they are joined by two-ended ties that the author had. The author saw the source's value, so the ties showed the other's.
+A tie was had if it is older than one of the two writes, unless it was overdue. So settlement keeps the ruling of each overdue definition. A deletion also gives up what shows on its shape, and now says which rulings its author had even if it names nothing.
+
+| option | against |
+|---|---|
+| The author walks the group, and names each write whose value shows | Exact, settled or not. But taking over a rigid group costs one number now, and would cost its size |
+| Copies note equal writes as they merge them | Two drags that snap to one place differ at every step but the last. So they must note every overwritten write, and carry that in snapshots |
+| Compare distances alone | A tie that the author lacked makes the loss silent. Three tests have such runs |
+| **Distances, and then a walk over ties that were had** | Chosen. An edit costs settlement one entry in a list for each settled source, and only a coincidence costs a walk |
+
+The checkers do not repeat this rule. They excuse an untold write only if the author's own layout showed its value, and the edit took it away or took over from its source.
+A new workload has four shapes, three places and many ties. In 5,000 seeds, 409 writes were spared so, and none was lost in silence.
+
+Its seed 561 found an older false notice. A cut judges a name by the keeps that it has, and a replay overrules that. But a replay for overdue writes alone judged no names, on the grounds that writes only displace more. That is just what makes a name count after all. It now judges them if its cut has found one in vain.
+
+**Still open.** A tie between the two that has been removed, made again or made later, or that scales or adds. And both cases before their ruling.
+For that an edit must carry its author's vector, and settlement must know each write's batch. By estimate that is 40 bytes or more for nine streams, which is more than a small edit. It could be left out only if the author knew that nothing unsettled lay beneath, and a copy knows neither the last cut's bound nor what a snapshot has covered.
+It was not built. This is a matter of cost, and no proof that it cannot be done.

@@ -13,11 +13,12 @@ use std::sync::Arc;
 use loft_solver::{Pin, Rank, Texts, Tier, reference};
 
 pub use self::lost::{Losses, losses};
-pub use self::names::Names;
+pub use self::names::{Names, was_seen_to_go};
+use crate::curtains::{CURTAIN, RAISED};
 use crate::equation::{Form, Rule, compile};
 use crate::twins::{MOST_MOVES, overlap};
 use crate::unwritten::{FIRST_WRITTEN, unwritten_priority};
-use crate::{Belated, Edit, Field, Freeze, Id, Layout, Op, Post, Priority, Ruling, Value};
+use crate::{Belated, Edit, Field, Freeze, Id, Layout, Op, Post, Priority, Ruling, Value, WrittenBy};
 
 /// More keeps than one edit of a test makes.
 const PARTS_PER_EDIT: u32 = 1 << 10;
@@ -34,6 +35,8 @@ pub struct Picture {
     pub computes: BTreeMap<Id, Place>,
     /// The shapes that each check names.
     pub checks: BTreeMap<Id, Vec<Id>>,
+    /// Those checks that are behind curtains.
+    pub hidden: BTreeSet<Id>,
     /// Every post.
     pub posts: BTreeMap<Id, Post>,
 }
@@ -66,6 +69,7 @@ pub fn observe(layout: &Layout) -> Picture {
             .chain(layout.hidden_checks().map(|check| layout.check_at(check)))
             .map(|check| (check.id(), check.shapes().map(|it| it.id()).collect()))
             .collect(),
+        hidden: layout.hidden_checks().map(|check| layout.check_at(check).id()).collect(),
     }
 }
 
@@ -117,6 +121,9 @@ struct Model {
     constraints: BTreeMap<Id, (Form, Vec<Id>, i64)>,
     checks: BTreeMap<Id, Vec<Id>>,
     posts: BTreeMap<Id, Post>,
+    /// The shapes that were made as curtains, and the constraints that were made to raise one.
+    curtains: BTreeSet<Id>,
+    raisings: BTreeSet<Id>,
 }
 
 struct Solved {
@@ -135,6 +142,7 @@ impl Model {
         for shape in layout.shapes.slots() {
             let id = layout.shapes.id(shape);
             model.shapes.insert(id);
+            model.curtains.extend((layout.shapes.given_name(shape) == CURTAIN).then_some(id));
             for (field, attr) in layout.attrs(shape) {
                 let held = layout.attr_record(field, attr);
                 if !layout.is_unwritten(attr) {
@@ -147,7 +155,9 @@ impl Model {
             let (relation, gap) = layout.solver.equation(con);
             let form = compile(layout.forms.template(relation)).expect("it has compiled before");
             let shapes = layout.shapes_of(con).map(|shape| layout.shapes.id(shape)).collect();
-            model.constraints.insert(layout.solver.priority(con), (form, shapes, gap));
+            let id = layout.solver.priority(con);
+            model.constraints.insert(id, (form, shapes, gap));
+            model.raisings.extend((layout.constraints.given_name(con.0) == RAISED).then_some(id));
         }
         model
     }
@@ -305,8 +315,9 @@ impl Model {
             (Vec::<Form>::new(), (1..).map(|count| start.with_part(start.part() + count)));
         for (priority, op) in edit.parts() {
             match op {
-                Op::Create { kind, values, .. } => {
+                Op::Create { name, kind, values } => {
                     self.shapes.insert(priority);
+                    self.curtains.extend((**name == *CURTAIN).then_some(priority));
                     for ((field, value), index) in Field::standard(kind).iter().zip(values).zip(0..) {
                         let rank = priority.with_part(priority.part() + index).into();
                         self.writes.insert((priority, field.clone()), (rank, value.clone()));
@@ -324,7 +335,8 @@ impl Model {
                 Op::Template(template) => {
                     forms.push(compile(template).expect("an author's template compiles"))
                 }
-                Op::Define { template, shapes, gap, .. } if !rejected.contains(&priority) => {
+                Op::Define { name, template, shapes, gap } if !rejected.contains(&priority) => {
+                    self.raisings.extend((**name == *RAISED).then_some(priority));
                     let shapes: Vec<Id> = shapes.iter().map(|shape| shape.resolve(base)).collect();
                     let form = &forms[*template as usize];
                     if self.can_have(&shapes, &form.terms) && self.can_have(&shapes, &form.cancelled) {
@@ -496,7 +508,11 @@ fn play<'a>(
         look(&model, &edit);
     }
     let Solved { values, outputs, .. } = model.solve();
+    let raised = BTreeSet::from_iter(model.raisings.iter().filter_map(|it| Some(outputs.get(it)?.0.0)));
+    let down = Vec::from_iter(model.curtains.intersection(&model.shapes).filter(|it| !raised.contains(it)));
+    let is_hidden = |check: &Id| down.iter().any(|it| it.writer() == check.writer() && *it < check);
     Picture {
+        hidden: model.checks.keys().copied().filter(is_hidden).collect(),
         values: values.into_iter().map(|(place, value)| (place, value.shown())).collect(),
         computes: outputs.into_iter().map(|(id, (place, _))| (id, place)).collect(),
         checks: model.checks,

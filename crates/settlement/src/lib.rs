@@ -35,7 +35,7 @@ use self::deferred::Deferred;
 pub use self::forerunner::Forerunner;
 use self::forked::{Forked, Rivals, Ties};
 use self::level_7::Level7;
-use self::lost::{Aftermath, Lines, Namings, Recorder, Row, Rules, Timing, trace_winners};
+use self::lost::{Aftermath, LateTies, Lines, Namings, Recorder, Row, Rules, Timing, trace_winners};
 use self::notes::{Kept, Place};
 use self::replay::{Reopened, Replayed, replay};
 pub use self::stepper::RemovalOrder;
@@ -277,6 +277,7 @@ impl Trailing {
         let ties = self.recall_ties(library)?;
         self.settle_up_to(bound_us, retention.is_some(), ties);
         self.reopened.naming = self.watch.recorder().filter(|it| it.judges_names()).map(|it| it.rules());
+        self.reopened.has_spared = self.watch.recorder().is_some_and(|it| it.has_spared());
         let reopened = std::mem::take(&mut self.reopened);
         let Replayed { keeps, spared, .. } = self.replay(reopened, bound_us, library)?;
         self.end_step(bound_us, keeps);
@@ -540,8 +541,11 @@ impl Trailing {
         let layout = self.layout.checkpoint();
         let aftermath = if let Watch::On(it) = &self.watch { Some(&it.aftermath) } else { None };
         let aftermath = aftermath.filter(|it| !it.is_empty()).map(|it| (it, &self.level_7));
-        let facts =
-            if let Watch::On(it) = &self.watch { Some((&it.lines, &it.namings, it.rulings())) } else { None };
+        let facts = if let Watch::On(it) = &self.watch {
+            Some((&it.lines, &it.namings, it.rulings(), &it.late_ties))
+        } else {
+            None
+        };
         let facts = aftermath.and(facts).filter(|it| it.1.has_begun());
         let format = 3 + u8::from(aftermath.is_some()) + u8::from(facts.is_some());
         let mut bytes =
@@ -588,10 +592,11 @@ impl Trailing {
         forked.vacated = vacated;
         let ((aftermath, level_7), rest): ((Aftermath, _), _) =
             if version < 4 { (Default::default(), rest) } else { postcard::take_from_bytes(rest)? };
-        let ((lines, namings, rulings), rest): ((Lines, Namings, Vec<u64>), _) =
+        let ((lines, namings, rulings, late_ties), rest): ((Lines, Namings, Vec<u64>, LateTies), _) =
             if version < 5 { (Default::default(), rest) } else { postcard::take_from_bytes(rest)? };
         if let Some(recorder) = watch.recorder() {
             (recorder.aftermath, recorder.lines, recorder.namings) = (aftermath, lines, namings);
+            recorder.late_ties = late_ties;
             recorder.take_rulings(rulings);
         }
         let in_range = annals.lifts < Priority::MAX_PART && forked.is_in_range();

@@ -31,6 +31,8 @@ pub(crate) struct Reopened {
     traced: BTreeSet<Priority>,
     /// The rules by which to find what is [`Spared`], if that is wanted.
     pub naming: Option<Rules>,
+    /// Whether the cut has found a name to be in vain, by keeps that may be wrong.
+    pub has_spared: bool,
     pub sharing: Sharing,
 }
 
@@ -106,7 +108,16 @@ pub(crate) fn replay(
     order: RemovalOrder,
     library: &mut dyn Library,
 ) -> Result<Replayed, AnnalsError> {
-    let Reopened { from_us: Some(from_us), is_certain, written, belated, traced, naming, sharing } = reopened
+    let Reopened {
+        from_us: Some(from_us),
+        is_certain,
+        written,
+        belated,
+        traced,
+        naming,
+        has_spared,
+        sharing,
+    } = reopened
     else {
         return Ok(Replayed::default());
     };
@@ -114,7 +125,7 @@ pub(crate) fn replay(
     let mut spared = Spared::under(naming.unwrap_or_default());
     annals.read_from(from_us, library, |chapter| {
         // Writes alone only displace more.
-        if naming.is_some() && is_certain {
+        if naming.is_some() && (is_certain || has_spared) {
             chapter.visit_edits(|edit| spared.expect(&edit))?;
         }
         past.gather(&chapter)

@@ -385,13 +385,97 @@ fn it_is_not_lost_to_somebody_who_had_both_before_they_were_settled() {
     assert_eq!(office.recorded(), NONE, "a false notice");
 }
 
-/// A known issue.
+/// What is told if Ana and Ben bring a group to one place by different shapes, and somebody then makes an edit, with her write or without.
+fn after_equal_places(ties: &[&str], bens: &str, who: usize, words: &str, has_hers: bool) -> Vec<String> {
+    let mut office = Office::with(ties);
+    [(ANA, "A.x 1"), (BEN, bens)].into_iter().for_each(|(who, words)| drop(office.edit(who, words)));
+    office.people[ANA].is_away = !has_hers;
+    office.settle();
+    office.people[ANA].is_away = false;
+    office.people[who].is_away = true;
+    assert_eq!(office.recorded(), NONE);
+    office.edit(who, words);
+    office.people[who].is_away = false;
+    office.recorded()
+}
+
 #[test]
-#[should_panic(expected = "a false notice")]
-fn nor_is_one_that_brought_a_group_to_the_same_place_by_its_other_end() {
+fn one_that_brought_a_group_to_the_same_place_by_another_shape_is_lost_only_to_somebody_who_did_not_have_it()
+{
+    for (ties, bens) in [
+        (&[LINK][..], "B.x 51"),
+        (&[LINK], "B.x 51; A.x 1; B.x 51"),
+        (&["c: C.x = A.x + 20", "d: B.x = C.x + 30"], "B.x 51"),
+        (&["A.w 10", "c: B.x = A.right + 40"], "B.x 51"),
+        (&["c: B.x = 100 - A.x"], "B.x 99"),
+    ] {
+        let edits = ["A.x 2", "B.x 9", "move A B", "delete A", "lock: A.x := 5"];
+        for (who, words) in [BEN, CY].into_iter().flat_map(|who| edits.map(|it| (who, it))) {
+            assert_eq!(after_equal_places(ties, bens, who, words, true), NONE, "{ties:?}, {bens}, {words}");
+            let told = after_equal_places(ties, bens, who, words, false);
+            assert_eq!(told, [format!("Ana's A.x 1 to {}", NAMES[who])], "{ties:?}, {bens}, {words}");
+        }
+    }
+}
+
+#[test]
+fn it_is_lost_to_somebody_who_saw_it_stay_since_they_lacked_the_tie() {
+    for is_overdue in [false, true] {
+        let mut office = Office::with(&[]);
+        office.people[BEN].is_away = true;
+        if is_overdue {
+            office.edit(BEN, LINK);
+        }
+        [(ANA, "A.x 1"), (CY, "B.x 51")].into_iter().for_each(|(who, words)| drop(office.edit(who, words)));
+        office.settle();
+        office.people[BEN].is_away = false;
+        office.people[CY].is_away = true;
+        if !is_overdue {
+            office.edit(BEN, LINK);
+        }
+        assert!(office.recorded().iter().all(|it| !it.starts_with("Ana") || !is_overdue));
+        office.edit(CY, "B.x 9");
+        office.people[CY].is_away = false;
+        assert!(office.recorded().iter().any(|it| it.starts_with("Ana's A.x 1")), "nobody is told");
+    }
+}
+
+#[test]
+fn so_it_is_if_they_had_the_removal_of_the_tie_and_not_its_return() {
     let mut office = Office::with(&[LINK]);
     [(ANA, "A.x 1"), (BEN, "B.x 51")].into_iter().for_each(|(who, words)| drop(office.edit(who, words)));
     office.settle();
+    let removal = office.edit(BEN, "remove c");
+    office.people[CY].layout.apply(&removal);
+    office.edit(BEN, "c: A.x = B.x - 50");
+    office.edit(CY, "B.x 9");
+    assert_eq!(office.recorded(), ["Ana's A.x 1 to Cy"]);
+}
+
+#[test]
+fn so_it_is_to_somebody_who_had_neither_though_the_next_to_move_the_group_had_both() {
+    for who in [BEN, CY] {
+        let mut office = Office::with(&[LINK]);
+        let mut unaware = office.people[CY].layout.clone();
+        [(ANA, "A.x 1"), (BEN, "B.x 51")].into_iter().for_each(|(who, words)| drop(office.edit(who, words)));
+        office.settle();
+        office.now_us += 1_000;
+        let first = unaware.author(writer(CY), office.now_us, &request("B.x 7")).unwrap().edit;
+        office.people[who].layout.apply(&first);
+        office.edits.push((first, false));
+        office.edit(who, "B.x 9");
+        assert!(office.recorded().iter().any(|it| it.starts_with("Ana's A.x 1")), "nobody is told");
+    }
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "a false notice")]
+fn it_is_not_lost_to_somebody_who_untied_the_two_shapes_first() {
+    let mut office = Office::with(&[LINK]);
+    [(ANA, "A.x 1"), (BEN, "B.x 51")].into_iter().for_each(|(who, words)| drop(office.edit(who, words)));
+    office.settle();
+    office.edit(CY, "remove c");
     office.edit(CY, "A.x 2");
     assert_eq!(office.recorded(), NONE, "a false notice");
 }
@@ -415,6 +499,22 @@ fn a_write_that_was_given_up_before_a_replay_begins_stays_so() {
     office.edit(CY, "delete A");
     office.people[CY].is_away = false;
     assert_eq!(office.recorded(), NONE);
+}
+
+/// Ben's name seems to be in vain until Cy's overdue write has put the removal's keep on Ana's shape.
+#[test]
+fn a_name_counts_if_an_overdue_write_in_its_own_cut_has_displaced_the_same_write() {
+    let mut office = Office::with(&[LINK]);
+    office.people[CY].is_away = true;
+    office.edit(ANA, "B.x 1");
+    office.settle();
+    office.people[BEN].is_away = true;
+    office.edit(CY, "A.x 2");
+    office.edit(ANA, "remove c");
+    office.settle();
+    office.edit(BEN, "A.x 3");
+    (office.people[BEN].is_away, office.people[CY].is_away) = (false, false);
+    assert_eq!(office.recorded(), ["Cy's A.x 2 to Ben"]);
 }
 
 #[test]

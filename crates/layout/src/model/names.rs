@@ -128,6 +128,25 @@ impl<'a> Names<'a> {
     }
 }
 
+/// Whether an edit's author saw the value of one of some edits' writes, and by that edit took it away or took over from its source.
+pub fn was_seen_to_go(edits: &[Edit], write: Priority, edit: &Edit, authors: &Layout) -> bool {
+    let Some((_, (shape, field), value)) = writes_in(edits.iter()).find(|it| it.0 == write) else {
+        return false;
+    };
+    let sources = |layout: &Layout| {
+        let attr = layout
+            .raw()
+            .attr_of(shape, field)
+            .filter(|&it| layout.shown(it) == value.or_empty(field).shown())?;
+        let sources = layout.solver.sources_behind(attr, &mut Default::default()).into_iter();
+        Some(BTreeSet::from_iter(sources.map(|it| layout.solver.written(it).1)))
+    };
+    let mut after = authors.clone();
+    after.apply(edit);
+    after.solve();
+    sources(authors).is_some_and(|before| sources(&after) != Some(before))
+}
+
 fn writes_in<'a>(
     edits: impl Iterator<Item = &'a Edit>,
 ) -> impl Iterator<Item = (Priority, (Id, &'a Field), &'a Value)> {

@@ -11,6 +11,7 @@ use serde::ser::SerializeMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::companions::Displaced;
 use super::shelf::Shelf;
 
 /// An attribute: its shape's identity and its field.
@@ -70,6 +71,10 @@ pub(crate) struct Open {
     echoed: FxHashSet<Id>,
     /// The ruling that has the cut in hand. It is 0 before level 8.
     pub ruling: u64,
+    /// While the edit in hand displaces writes: how many rulings its author had, if it says.
+    pub displacer_had: Option<u64>,
+    /// The numbers that were displaced so in the cut in hand, and that those rulings had cut.
+    pub displaced: Vec<Displaced>,
 }
 
 /// Where to find one edit's.
@@ -180,8 +185,8 @@ impl Open {
             {
                 self.echoed.extend(shelf.alike(&write).any(|it| it != old).then_some(shape));
                 self.size_bytes += write.size_bytes();
-                self.size_bytes -= shelf.swap(old, new, write).map_or(0, |it| it.size_bytes());
-                return self.unlist(old);
+                let replaced = shelf.swap(old, new, write).expect("it was just found");
+                return self.unlist(old, &replaced);
             }
             self.insert(new, write);
         }
@@ -219,14 +224,19 @@ impl Open {
             self.echoed.remove(&shape);
         }
         self.len -= 1;
-        self.size_bytes -= write.size_bytes();
-        self.unlist(priority);
+        self.unlist(priority, &write);
         Some(write)
     }
 
-    fn unlist(&mut self, priority: Priority) {
-        let edit = priority.with_part(0);
+    fn unlist(&mut self, at: Priority, write: &Write) {
+        let edit = at.with_part(0);
         let listing = self.edits.get_mut(&edit).expect("an open write is listed");
+        if let (Some(had), &Value::Number(value)) = (self.displacer_had, &write.value)
+            && listing.ruling <= had
+        {
+            self.displaced.push(Displaced { at, place: write.place.clone(), value, had });
+        }
+        self.size_bytes -= write.size_bytes();
         listing.open -= 1;
         if listing.open == 0 {
             self.edits.remove(&edit);
@@ -262,8 +272,13 @@ impl Open {
         let beneath = named
             .chain(own)
             .flat_map(|(at, write)| self.shapes[&write.place.0].alike(write).filter(move |&it| it < at));
-        let echoes = Vec::from_iter(beneath.filter(|it| self.edits[&it.with_part(0)].ruling <= had));
+        let echoes = Vec::from_iter(beneath.filter(|&it| self.ruling_of(it) <= had));
         echoes.into_iter().for_each(|echo| drop(self.remove(echo)));
+    }
+
+    /// The ruling that has cut one of them.
+    pub fn ruling_of(&self, write: Priority) -> u64 {
+        self.edits[&write.with_part(0)].ruling
     }
 
     /// The ruling that has cut each edit, in their order.

@@ -19,7 +19,8 @@ use super::spared::{always_counts, covers_all, is_void, still_sources};
 use super::stirred::Stirred;
 use super::successors::Overdue;
 use super::{
-    Aftermath, BuriedTie, Closing, Entry, Grave, Key, Lines, Namings, Row, Shape, Spared, Thing, Work,
+    Aftermath, BuriedTie, Closing, Entry, Grave, Key, LateTies, Lines, Namings, Row, Shape, Spared, Thing,
+    Work,
 };
 use crate::annals::{Annals, AnnalsError, Library};
 use crate::deferred::Deferred;
@@ -70,6 +71,8 @@ pub(crate) struct Recorder {
     pub lines: Lines,
     #[serde(skip)]
     pub namings: Namings,
+    #[serde(skip)]
+    pub late_ties: LateTies,
 }
 
 /// What is gathered during a cut.
@@ -274,15 +277,21 @@ impl Recorder {
         rejected: &BTreeSet<Id>,
     ) -> Reading<'a> {
         let (here, sure) = (edit.priority(), timing != Timing::Belated);
-        if let Some(had) = edit.rulings_had().filter(|_| self.cut.rules == Rules::Level8) {
+        let had = edit.rulings_had().filter(|_| self.cut.rules == Rules::Level8);
+        if let Some(had) = had {
             let is_void =
                 LazyCell::new(|| is_void(edit, rejected) || self.cut.moving.contains(&edit.span().start));
             self.open.take_echoes(edit, had, |run| always_counts(edit, run, rejected) || !*is_void);
+            self.give_up_deleted(layout, edit, had);
         }
+        self.open.displacer_had = had;
         let named = self.take_names(layout, edit, rejected);
+        // If it has taken over from a colleague, the writes that it replaces may have been no sources.
+        self.open.displacer_had.take_if(|_| edit.named_of_others().next().is_some());
         let mut needs_replay = timing != Timing::OnTime && !covers_all(edit, &named);
         let restores = !self.cut.is_at_level_6() && loft_layout::restores_work(&edit.ops);
         self.open.take_writes(edit, self.cut.rules, sure);
+        self.open.displacer_had = None;
         for (first, last) in self.early.extract_if(here..=here.with_part(Priority::MAX_PART), |_, _| true) {
             needs_replay |= !self.open.take_name(first..=last).is_empty() && !self.cut.is_at_level_6();
         }
@@ -297,6 +306,18 @@ impl Recorder {
         let unties = !deletes && !self.cut.is_at_level_6();
         let templates = edit.ops.iter().filter_map(template).collect();
         Reading { own_names, templates, unties, sure, named, needs_replay }
+    }
+
+    /// Gives up the writes that show on the shapes which an edit deletes, if its author `had` their rulings. It names only sources.
+    fn give_up_deleted(&mut self, layout: &Layout, edit: &Edit, had: u64) {
+        let named = LazyCell::new(|| BTreeMap::from_iter(edit.named().map(RangeInclusive::into_inner)));
+        let was_seen = |&(at, write): &(Priority, &Write)| {
+            self.open.ruling_of(at) <= had
+                && named.range(..=at).next_back().is_none_or(|(_, &last)| at > last)
+                && reading::shows(layout, write.place.0, &write.place.1, &write.value)
+        };
+        let seen = edit.deletions().flat_map(|(_, shape)| self.open.on(shape)).filter(was_seen);
+        Vec::from_iter(seen.map(|it| it.0)).into_iter().for_each(|at| drop(self.open.remove(at)));
     }
 
     /// Takes in the shapes that an edit brings back.
@@ -374,6 +395,11 @@ impl Recorder {
         !self.cut.is_at_level_6()
     }
 
+    /// Whether it has found any, and is of level 8.
+    pub fn has_spared(&self) -> bool {
+        self.cut.rules == Rules::Level8 && !self.cut.spared.is_empty()
+    }
+
     fn watch_again(&mut self, priority: Priority, write: Write) {
         if [&self.open, &self.aftermath.lost].iter().all(|it| it.get(priority).is_none()) {
             self.stirred.shapes.insert(write.place.0);
@@ -397,6 +423,9 @@ impl Recorder {
     /// Notes that an edit may be settled after later ones.
     pub fn note_overdue(&mut self, edit: &Edit) {
         self.cut.overdue.note(edit);
+        if self.cut.rules == Rules::Level8 {
+            self.late_ties.note(edit, self.open.ruling);
+        }
     }
 
     /// Notes that an edit will be made again in this cut. Only the verdicts on its new place say whether its names count.

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use loft_authoring::Authoring;
-use loft_layout::model::{Names, losses, places};
+use loft_layout::model::{Names, losses, places, was_seen_to_go};
 use loft_layout::{
     Belated, Edit, Id, Key, Layout, Op, Priority, Request, Ruling, Subject, Value, Writer, attribute_name,
 };
@@ -91,12 +91,31 @@ struct Yard {
     rulings: Vec<Ruling>,
     /// The priorities that two edits have.
     forged: BTreeSet<Priority>,
+    /// Each edit that says how many rulings its author had, with the layout that it was made on.
+    authors: Vec<(Edit, Layout)>,
+    has_groups: bool,
 }
 
 fn return_of(origin: Id, now_us: u64) -> Request {
     let shape = format!("S{now_us}");
     let create = Request::Create { shape: shape.clone(), kind: "box".into(), values: Vec::new() };
     Request::Batch(vec![create, Request::Origin { shape, origin }])
+}
+
+/// Few places and short ties, so that people often bring a group to one place by different shapes.
+fn request_in_groups(layout: &Layout, random: &mut ChaCha8Rng, now_us: u64) -> Option<Request> {
+    let names = layout.shapes().take(4).map(|it| attribute_name(&it.name(), "x"));
+    let mut names = Some(Vec::from_iter(names)).filter(|it| it.len() == 4)?;
+    names.shuffle(random);
+    Some(match random.random_range(0..100) {
+        0..70 => Request::Set { values: vec![(names.pop()?, Value::Number(random.random_range(0..3)))] },
+        70..90 => {
+            let eq = format!("{} = {}", names[0], names[1]);
+            Request::Define { constraint: format!("c{now_us}"), eq, adjust: None, computes: None }
+        }
+        90..95 => Request::Remove { constraint: layout.constraints().choose(random)?.name().into() },
+        _ => return None,
+    })
 }
 
 impl Yard {
@@ -116,6 +135,11 @@ impl Yard {
 
     fn request(&mut self, desk: usize) -> Request {
         let (layout, random) = (&self.desks[desk].layout, &mut self.random);
+        if self.has_groups
+            && let Some(request) = request_in_groups(layout, random, self.now_us)
+        {
+            return request;
+        }
         let shape = layout.shapes().choose(random).filter(|_| layout.shapes().count() >= 5);
         match (
             shape.map(|it| it.name().into_owned()),
@@ -133,8 +157,10 @@ impl Yard {
 
     fn edit(&mut self, desk: usize, writer: Writer, request: &Request) {
         let Desk { layout, unsent, rulings, .. } = &mut self.desks[desk];
+        let before = layout.clone();
         if let Ok(mut authored) = layout.author(writer, self.now_us, request) {
             authored.state_rulings(*rulings);
+            self.authors.extend(authored.edit.rulings_had().map(|_| (authored.edit.clone(), before)));
             unsent.push(authored.edit);
         }
     }
@@ -175,8 +201,8 @@ impl Yard {
         self.rulings.push(ruling);
     }
 
-    /// Returns how many writes were lost, and how many were replaced on their lines.
-    fn check(&mut self) -> [usize; 2] {
+    /// Returns how many writes were lost, how many were replaced on their lines, and how many went unnamed in an author's sight.
+    fn check(&mut self) -> [usize; 3] {
         let mut told = self.servers[0].told();
         let is_forged = |priority: Priority| self.forged.contains(&priority.with_part(0));
         let (twins, mut placed): (Vec<_>, Vec<_>) =
@@ -193,14 +219,24 @@ impl Yard {
             let index = self.settled.iter().position(|it| it.priority() == op.with_part(0));
             1 + self.cuts.partition_point(|&count| Some(count) <= index) as u64
         };
-        let is_given_up = |key: &Key, id| match told.contains_key(key) {
+        let mut seen_to_go = 0;
+        let mut is_given_up = |key: &Key, id| match told.contains_key(key) {
             is_told if names.is_in_doubt(&twins, id) => !is_told,
             true => {
                 let winner = told[key].entry.winner.filter(|&it| !is_forged(it) && told[key].entry.sure);
                 names.gives_up(id) && !names.was_spared(id)
                     || winner.is_some_and(|it| names.must_go_with_its_equal(id, it, ruling_of))
             }
-            false => names.gives_up(id) || names.is_displaced_echo(&twins, id, ruling_of(id)),
+            false => {
+                let saw_it_go = |(edit, layout): &(Edit, Layout)| {
+                    edit.rulings_had() >= Some(ruling_of(id))
+                        && self.settled.contains(edit)
+                        && was_seen_to_go(&placed, id, edit, layout)
+                };
+                names.gives_up(id)
+                    || names.is_displaced_echo(&twins, id, ruling_of(id))
+                    || self.authors.iter().find(|it| saw_it_go(it)).inspect(|_| seen_to_go += 1).is_some()
+            }
         };
         due.keys.retain(|key| !matches!(*key, Key::Work(id) if is_given_up(key, id)));
         let rejections = self.rulings.iter().flat_map(|it| &it.verdicts.rejected);
@@ -232,11 +268,11 @@ impl Yard {
             untold.is_empty() && needless.is_empty(),
             "no inbox has {untold:?}, and {needless:?} are not lost"
         );
-        [due.keys.len(), due.rewritten.len()]
+        [due.keys.len(), due.rewritten.len(), seen_to_go]
     }
 }
 
-fn play(seed: u64) -> [usize; 2] {
+fn play(seed: u64, has_groups: bool) -> [usize; 3] {
     loft_layout::Tuning::draw(seed);
     let desks = USERS.map(|_| Desk {
         layout: Layout::new(),
@@ -257,6 +293,8 @@ fn play(seed: u64) -> [usize; 2] {
         cuts,
         rulings,
         forged,
+        authors: Vec::new(),
+        has_groups,
     };
     let everybody = Vec::from_iter(0..USERS.len());
     for step in 0..70 {
@@ -285,7 +323,16 @@ fn play(seed: u64) -> [usize; 2] {
 
 #[test]
 fn after_every_cut_the_inboxes_are_those_of_the_plain_rule() {
-    let counts = seeds(1_000).map(play).fold([0; 2], |sums, it| [sums[0] + it[0], sums[1] + it[1]]);
+    let counts = seeds(1_000)
+        .map(|seed| play(seed, false))
+        .fold([0; 2], |sums, it| [sums[0] + it[0], sums[1] + it[1]]);
     println!("lost, and replaced on their lines: {counts:?}");
     assert!(!counts.contains(&0));
+}
+
+#[test]
+fn so_they_are_where_people_bring_groups_to_the_same_places() {
+    let seen_to_go: usize = seeds(300).map(|seed| play(seed, true)[2]).sum();
+    println!("seen to go: {seen_to_go}");
+    assert!(seen_to_go > 0);
 }

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use loft_copy::LocalCopy;
-use loft_layout::model::{Losses, Names, losses};
+use loft_layout::model::{Losses, Names, losses, was_seen_to_go};
 use loft_layout::{Edit, Id, Layout, Op, Writer, WrittenBy};
 use loft_record::{Inbox, OpenEntry, Record, Side};
 use loft_settlement::Library;
@@ -15,7 +15,7 @@ use loft_wire::{Author, Level, Reading, Whose};
 use super::claims::Placed;
 use super::{Check, Checked, ensure};
 use crate::Tally;
-use crate::history::{Edits, History, Ruled};
+use crate::history::{Edits, History, Made, Ruled};
 
 /// A page holds an entry or two.
 const PAGE_BYTES: usize = 200;
@@ -197,10 +197,15 @@ pub fn follow_the_rule(
         // Level 7 counted the names of an edit that had to move, whatever its verdicts.
         let names_it =
             |edit: &&Edit| placed.moved.contains(edit) && edit.named().any(|run| run.contains(&id));
+        let ruling = ruling_of(history, id);
         names.gives_up(id)
             || names.is_in_doubt(&placed.moved, id)
-            || names.is_displaced_echo(&placed.moved, id, ruling_of(history, id))
+            || names.is_displaced_echo(&placed.moved, id, ruling)
             || cut_at_level_7(history).any(|edit| names_it(&edit))
+            || history.saved.ones().map(|it| &history.edits[it]).any(|Made { edit, after, .. }| {
+                edit.rulings_had() >= Some(ruling)
+                    && was_seen_to_go(&placed.edits, id, edit, &history.rebuild(after))
+            })
     };
     let Losses { keys: mut lost, rewritten } = losses(&edits, at_rest, person_of);
     for key in rewritten.into_iter().filter(|it| began_at_level_7(history, it.1)).map(|it| Key::Work(it.0)) {

@@ -159,19 +159,28 @@ pub fn nothing_overdue(history: &History, config: &Config, offline: &[usize]) ->
         let passing_us = bounds_us.clone().find(|&bound_us| history.edits[edit].edit.time <= bound_us);
         passing_us.is_some_and(|bound_us| history.hurried_us.contains(&bound_us))
     };
-    let mut excused = Edits::from_iter(missed_their_cut(history).ones().filter(was_hurried));
-    let was_kept_back = |&(&edit, &batched_us): &(&usize, &u64)| {
-        (config.window_bytes <= TINY_WINDOW_BYTES || offline.contains(&edit))
-            && batched_us > history.edits[edit].edit.time + config.grace_us
-    };
-    excused.extend(history.batched_us.iter().filter(was_kept_back).map(|it| *it.0));
-    let excused = excused.count_ones(..) as u64;
-    let counted: u64 = history.rulings.iter().map(|ruled| ruled.decision.overdue).sum();
-    ensure!(
-        counted <= excused,
-        Check::Settlement,
-        "{counted} edits were overdue in a calm run, not {excused}"
-    );
+    let is_late = |edit: usize| history.batched_us[&edit] > history.edits[edit].edit.time + config.grace_us;
+    let was_kept_back =
+        |edit: usize| (config.window_bytes <= TINY_WINDOW_BYTES || offline.contains(&edit)) && is_late(edit);
+    let missed = missed_their_cut(history);
+    let unexcused = Vec::from_iter(missed.ones().filter(|it| !was_hurried(it) && !was_kept_back(*it)));
+    ensure!(unexcused.is_empty(), Check::Settlement, "edits {unexcused:?} missed their cuts in a calm run");
+
+    // A ruling only counts those of the cuts that it releases. The rest of its count have missed a step, as only a late one can.
+    let mut earlier = Edits::new();
+    for Ruled { decision, released, .. } in &history.rulings {
+        let (whole, rest): (Vec<_>, Vec<_>) =
+            released.difference(&earlier).partition(|&it| missed.contains(it));
+        let late = Vec::from_iter(rest.into_iter().filter(|&it| is_late(it)));
+        let in_steps = decision.overdue.saturating_sub(whole.len() as u64);
+        ensure!(
+            in_steps == 0 || in_steps <= late.len() as u64 && late.iter().all(|&it| was_kept_back(it)),
+            Check::Settlement,
+            "{in_steps} edits missed their steps in a calm run, by ruling {}, and {late:?} were late",
+            decision.number
+        );
+        earlier.union_with(released);
+    }
     Ok(())
 }
 
@@ -214,8 +223,44 @@ fn compare(found: &Picture, expected: &Picture) -> String {
         picture.values.iter().for_each(|(place, value)| _ = writeln!(text, "{place:?} = {value:?}"));
         picture.computes.iter().for_each(|(id, place)| _ = writeln!(text, "{id:?} computes {place:?}"));
         picture.checks.iter().for_each(|(id, shapes)| _ = writeln!(text, "{id:?} checks {shapes:?}"));
+        picture.hidden.iter().for_each(|id| _ = writeln!(text, "{id:?} is hidden"));
         picture.posts.iter().for_each(|(id, post)| _ = writeln!(text, "{id:?} is {post:?}"));
         text
     };
     difference(&lines(found), &lines(expected))
+}
+
+#[cfg(test)]
+mod tests {
+    use loft_layout::Request;
+
+    use super::*;
+    use crate::queue::SECOND;
+    use crate::world::World;
+
+    #[test]
+    fn an_excused_edit_that_was_in_time_does_not_cover_for_one_that_was_overdue() -> Checked {
+        let options = crate::Options::default();
+        let mut worlds = (0..1_000).map(|seed| World::new(seed, &options));
+        let mut world = worlds.find(|it| it.scenario.servers() == 1 && it.scenario.is_calm()).unwrap();
+        let config = &mut world.scenario.server;
+        (world.storming, config.grace_us, config.window_bytes) = (false, SECOND, 2 * TINY_WINDOW_BYTES);
+        world.create_nodes()?;
+        let [laptop, desk] = [world.open_copy(0, None, None)?, world.open_copy(0, None, None)?];
+        world.run_for(3 * SECOND)?;
+        // Only the second time does a cut pass the laptop's edit.
+        for away_us in [SECOND / 10, 4 * SECOND] {
+            world.set_online(laptop, false)?;
+            for (copy, wait_us) in [(laptop, 2 * SECOND), (desk, away_us)] {
+                let shape = format!("S{}", world.history.edits.len());
+                world.edit(copy, &Request::Create { shape, kind: "box".into(), values: Vec::new() })?;
+                world.run_for(wait_us)?;
+            }
+            world.set_online(laptop, true)?;
+            world.run_for(4 * SECOND)?;
+        }
+        let check = |offline| nothing_overdue(&world.history, &world.scenario.server, offline);
+        assert_eq!(check(&[0]).unwrap_err().message, "edits [2] missed their cuts in a calm run");
+        check(&[0, 2])
+    }
 }
