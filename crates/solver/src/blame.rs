@@ -92,7 +92,7 @@ impl Solver {
         let (outputs, mut trail) = (&nodes[..adjustable], Trail::default());
         let in_group = self.loop_in_group(&nodes, adjustable);
         let to_beat = in_group.as_ref().map(|(_, path)| path.len());
-        let (kind, bond) = if let Some(path) = self.shortest_loop(&nodes, adjustable, to_beat) {
+        let (kind, bond) = if let Some(path) = self.shortest_loop(&nodes, &attrs[..adjustable], to_beat) {
             trail.named = path;
             (ClashKind::Cycle, None)
         } else if let Some((pair, path)) = in_group {
@@ -134,13 +134,13 @@ impl Solver {
     }
 
     /// Given the length of the shortest loop within a group, this looks only for a shorter one through several.
-    fn shortest_loop(&self, nodes: &[u32], adjustable: usize, to_beat: Option<usize>) -> Option<Vec<u32>> {
+    fn shortest_loop(&self, nodes: &[u32], adjustable: &[Attr], to_beat: Option<usize>) -> Option<Vec<u32>> {
         if to_beat.is_some_and(|length| length <= 1) {
             return None;
         }
         let order = |node| self.groups.order(&self.graph, node);
         let mut shortest: Option<Vec<u32>> = None;
-        for (place, &start) in nodes[..adjustable].iter().enumerate().filter(|&(_, &node)| node != PASSIVE) {
+        for (place, (&attr, &start)) in adjustable.iter().zip(nodes).enumerate() {
             // Within a group, the way back to an earlier start is the way that was found from it.
             let is_end = |&(other, &node): &(usize, &u32)| {
                 node != PASSIVE
@@ -149,13 +149,19 @@ impl Solver {
             };
             let ends: Vec<u32> = nodes.iter().enumerate().filter(is_end).map(|(_, &node)| node).collect();
             let shorter_than = shortest.as_ref().map(Vec::len).or(to_beat).unwrap_or(usize::MAX);
-            shortest = self.shortest_path(start, &ends, shorter_than).or(shortest);
+            shortest = self.shortest_path((attr, start), &ends, shorter_than).or(shortest);
         }
         shortest
     }
 
-    /// The fewest constraints by which one of `ends` depends on `start`, or is in its group.
-    fn shortest_path(&self, start: u32, ends: &[u32], shorter_than: usize) -> Option<Vec<u32>> {
+    /// The fewest constraints by which one of `ends` depends on `start`, or is in its group. That may be passive, and
+    /// have readers all the same.
+    fn shortest_path(
+        &self,
+        (attr, start): (Attr, u32),
+        ends: &[u32],
+        shorter_than: usize,
+    ) -> Option<Vec<u32>> {
         let order = |node| self.groups.order(&self.graph, node);
         let highest = ends.iter().map(|&end| order(end)).max()?;
         let mut seen = FixedBitSet::with_capacity(self.graph.nodes.slots() as usize);
@@ -171,7 +177,7 @@ impl Solver {
                 return Some(path);
             }
             for index in level.clone() {
-                for (term, constraint) in self.graph.terms_at(reached[index].0) {
+                for (term, constraint) in self.graph.terms_at_or(reached[index].0, attr) {
                     if self.graph.is_adjustable(term) || order(self.graph.node(constraint, 0)) <= highest {
                         let new = self.graph.adjustable(constraint).filter(|&node| !seen.put(node as usize));
                         reached.extend(new.map(|node| (node, index as u32, constraint)));

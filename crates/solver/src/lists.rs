@@ -7,7 +7,7 @@
 //! Terms that only read go behind the adjustable ones, so that a walk over a group need not pass thousands of readers.
 
 use crate::Attr;
-use crate::graph::{Graph, ONLY_READS};
+use crate::graph::{Graph, ONLY_READS, PASSIVE};
 use crate::slab::NONE;
 
 /// Where a list starts.
@@ -38,6 +38,12 @@ impl Graph {
     #[inline]
     pub fn terms_at(&self, node: u32) -> impl Iterator<Item = (u32, u32)> + '_ {
         self.list_from(self.nodes[node].first_term).map(|term| (term, self.constraint_of(term)))
+    }
+
+    /// The same, or those of a passive attribute if the node stands for that.
+    pub fn terms_at_or(&self, node: u32, passive: Attr) -> impl Iterator<Item = (u32, u32)> + '_ {
+        let head = if node == PASSIVE { Head::Passive(passive) } else { Head::Node(node) };
+        self.list_from(self.first_at(head)).map(|term| (term, self.constraint_of(term)))
     }
 
     /// The constraints that may compute a node.

@@ -139,9 +139,15 @@ impl Run {
         let (relation, terms) = self.relation();
         let attrs: Vec<Attr> = self.attrs.choose_multiple(&mut self.random, terms).copied().collect();
         let (priority, gap) = (self.priority(), self.gap());
+        let adjustable = relation.adjustable();
+        let foretold = self.solver.clash(&attrs, adjustable, Naming::ALL).map(|clash| clash.kind);
         let relation = self.solver.add_relation(relation);
         let con = self.solver.add_constraint(priority, relation, gap, &attrs);
-        let adjustable = self.solver.adjustable(con);
+        assert_eq!(
+            foretold,
+            self.check(&self.active, con).err(),
+            "it is known before the constraint is there"
+        );
         let result = self.solver.activate(con);
         let result = result.map_err(|_| self.solver.clash(&attrs, adjustable, Naming::ALL).unwrap());
         assert_eq!(result.clone().map_err(|clash| clash.kind), self.check(&self.active, con));
