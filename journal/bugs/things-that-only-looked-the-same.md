@@ -26,4 +26,7 @@
 
 **Tests.** `the_rarer_of_two_names_that_look_alike_...`, `a_code_that_only_looks_like_another_is_a_problem`, `equal_shapes_that_were_made_apart_under_one_id_are_a_double`, `names_and_codes_that_look_alike_share_a_column_and_a_row`, and two that have `hidden_marks` in their names.
 
-**Cost.** The problem list reads every code once, and looks up every shape's id. Two marked spellings with no plain one are no problem, though a bill merges them. A doubled import's shape that has been changed since is no longer listed, while its unchanged neighbours are.
+**Cost.** The problem list reads every code once, and looks up every shape's id. Two marked spellings with no plain one are no problem, though a bill merges them.
+
+**A double that was moved.** At first only shapes that were equal in every value were listed. So a site that moved its import during the cut hid all the doubles, and the bill counted both under "no problems". A value now tells two namesakes apart only if both still show what they were made with.
+The price is that two which were made with different values are listed once all of those have changed. The editor's ids do not collide, so that takes scripts or files. The test is `a_shape_that_was_imported_twice_stays_a_double_whatever_either_site_did_to_it`.

@@ -1,6 +1,6 @@
 //! The search for problems, part by part.
 
-use loft_layout::{Field, is_thawed};
+use loft_layout::{Field, ShapeView, is_thawed};
 use loft_solver::Con;
 
 use crate::relations::bounds::{formulas_of, is_outdated};
@@ -13,6 +13,23 @@ const PART_SLOTS: u32 = 128;
 /// The [part](crate::LayoutPiping::problems_in) that finds the problems whose first shape is in a slot.
 pub fn problem_part_of(slot: u32) -> usize {
     (slot / PART_SLOTS) as usize
+}
+
+/// Whether two shapes are of one kind, and differ only in what either has been given since it was made.
+fn may_have_begun_alike(one: ShapeView, other: ShapeView) -> bool {
+    let has_changed = |shape: ShapeView, field| {
+        let raw = shape.layout().raw();
+        let attribute = raw.attr(shape.slot(), field).map(|attr| raw.attribute_view(attr));
+        attribute
+            .is_some_and(|it| it.written().with_part(0) != shape.id().with_part(0) || !it.shows_its_write())
+    };
+    let mut fields = one.attributes().chain(other.attributes()).map(|it| it.field());
+    one.kind() == other.kind()
+        && fields.all(|field| {
+            one.value(field.name()) == other.value(field.name())
+                || has_changed(one, field)
+                || has_changed(other, field)
+        })
 }
 
 impl Plant<'_> {
@@ -104,7 +121,7 @@ impl Plant<'_> {
             let namesakes = self.raw().shapes_given(shape.given_name()).filter(|&it| it != shape.slot());
             let earlier =
                 namesakes.filter_map(|it| self.layout.shape_at(it)).filter(|it| it.id() < shape.id());
-            let equal = earlier.filter(|it| it.kind() == shape.kind() && it.values() == shape.values());
+            let equal = earlier.filter(|&it| may_have_begun_alike(it, shape));
             equal.min_by_key(|it| it.id())
         };
         let (first, how) =

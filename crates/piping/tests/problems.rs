@@ -502,6 +502,32 @@ fn a_code_that_only_looks_like_another_is_a_problem() {
 }
 
 #[test]
+fn a_shape_that_was_imported_twice_stays_a_double_whatever_either_site_did_to_it() {
+    let import = [
+        shape("A", "box", &[0, 0, 100, 50]),
+        shape("B", "box", &[300, 50, 100, 50]),
+        define("c", "B.y = A.bottom"),
+    ];
+    let set = |name: &str, value| Request::Set { values: vec![(name.into(), value)] };
+    let works = [
+        set("A.y", Value::Number(7_000)),
+        set("A.label", Value::Text("spare".into())),
+        set("B.steel", Value::Text("316L".into())),
+    ];
+    for (work, worker) in works.iter().flat_map(|it| [(it, 0), (it, 1)]) {
+        let (mut sites, mut edits) = ([Layout::new(), Layout::new()], Vec::new());
+        edits.extend([0, 1].map(|at| edit(&mut sites[at], at as u64 + 1, &import)));
+        edits.push(edit(&mut sites[worker], worker as u64 + 1, std::slice::from_ref(work)));
+        for site in &mut sites {
+            edits.iter().for_each(|it| _ = site.apply(it));
+            site.solve();
+            let doubled = Vec::from_iter(site.problems().into_iter().map(|it| it.shapes[1].clone()));
+            assert_eq!(doubled, ["A", "B"], "{work:?} at site {worker}");
+        }
+    }
+}
+
+#[test]
 fn equal_shapes_that_were_made_apart_under_one_id_are_a_double() {
     let import = |x| {
         [
