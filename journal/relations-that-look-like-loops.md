@@ -87,7 +87,22 @@ A formula that somebody typed with an attribute called `wanted_x` has no check e
 
 A layout with no relation pays one comparison. The slow cases are probably all on the ship's largest bodies, which random bounds soon lock: a body is walked once for each bound on it, and several times for a write. The solver knows its bodies already, and asking it is the next step. That has not been tried.
 
-## What is left
+## The same lever in a branch
 
-- A branch records only the lever of a write that goes through. That is probably why, in seed 132 of the branches' first random test with relations, another attribute gave way after a bound's removal than did live. So that test does not take relations. The one that compares what is seen with what is published does.
-  The same 14 random edits, made live and in a branch through `loft client`, differed in 1 of 82 runs: a repeated move through an equal pitch took the other source. Every relation held in both.
+The same 14 random edits, made live and in a branch through `loft client`, differed in 1 of 82 runs: a repeated move through an equal pitch took the other source. Seed 132 of the branches' random test showed it too, so that test left relations out.
+The choice of a lever reads which writes came in one edit, and a branch changed that in two ways.
+
+- **It dropped the write to the locked attribute,** as one of no effect. A step now keeps such writes beside the first of their `set`, where 0.5.0 does not look. Among the others it would ask about each. If a colleague removes the relation, the write shows, as it does live. One that did not go through is laid only while it is still locked, since nobody saw its value.
+- **It lays a batch as several edits.** With only the first fix, 200 seeds passed, and seed 454 did not. A step now says which parts were one edit, and the view's layout counts those as one.
+
+| for the second, weighed and not built | why not |
+|---|---|
+| The first lever that was written after the attribute, in any edit | It needs no grouping, but a move would override the source that its user has just set |
+| The lever, while the attribute still shows its write | A colleague's move of the other source makes a drag alternate |
+| Laying a batch as one edit | Each part finds its shapes in what the last one made, and what no longer fits is left out alone |
+
+The test now has relations, and a further mix that is mostly moves and batches of moves. In every other seed it lays the branch afresh after each edit.
+
+That found a bug which had nothing to do with branches: **an equation was refused as a cycle the first time, and restated the second.** The solver's answer on whether a constraint would fit passed over an attribute with no node, as one that nothing can depend on.
+But an attribute that is only read has no node. The failed try gave it one, so the next was right, until the layout was loaded again. Verdicts ask only about constraints that are stored, whose adjustable terms have nodes.
+The solver's comparison with its reference now asks before each constraint is added, and four of its five tests failed without the fix.

@@ -30,14 +30,25 @@ pub(crate) struct Notes {
 }
 
 pub(crate) fn lay_step(trial: &mut Trial, stamp: Stamp, step: &Step, notes: &mut Notes) {
-    let mut rankings = &step.rankings[..];
+    let (mut rankings, mut since_us) = (&step.rankings[..], next_time_us(&trial.layout));
     for (count, part) in (1..).zip(&step.parts) {
         lay(trial, stamp, part, notes);
+        if step.joined.contains(&(count - 1)) {
+            trial.layout.join_edits_since(since_us);
+        }
         let due;
         (due, rankings) =
             rankings.split_at(rankings.partition_point(|it| it.after.min(step.parts.len()) <= count));
         lay_rankings(trial, due);
+        if !step.joined.contains(&count) {
+            since_us = next_time_us(&trial.layout);
+        }
     }
+}
+
+/// The earliest time that the next part can have. No live edit's is as late.
+pub(crate) fn next_time_us(layout: &Layout) -> u64 {
+    AHEAD_US.max(layout.latest_time() + 1)
 }
 
 /// They take the writer and the time of the part before.
@@ -176,5 +187,16 @@ fn set(layout: &Layout, writes: &[Write], questions: &mut Vec<Question>) -> Opti
             );
         }
     }
-    (!values.is_empty()).then_some(Request::Set { values })
+    // By themselves they would be refused.
+    (!values.is_empty()).then_some(())?;
+    values.extend(writes.iter().flat_map(|it| &it.locked).filter_map(|write| {
+        let attribute = attribute_of(find(layout, write.line)?, &write.field)?;
+        let value = match holds.on(attribute.attr()) {
+            Hold::Locked => write.value.clone().unwrap_or_else(|| attribute.value()),
+            Hold::Free => write.value.clone()?,
+            _ => return None,
+        };
+        Some((attribute.name(), value))
+    }));
+    Some(Request::Set { values })
 }

@@ -1,6 +1,6 @@
 //! Turning requests, which name things by their ids, into the parts of a step.
 
-use loft_authoring::Authoring;
+use loft_authoring::{Authoring, Levers};
 use loft_difference::{Trial, attribute_of, frozen_with, value_of};
 use loft_layout::{
     Field, Handle, Hold, Id, Layout, Op, Piece, Reason, Refusal, Request, ShapeView, Value, attributes_in,
@@ -9,7 +9,7 @@ use rustc_hash::FxHashSet;
 
 use crate::lay::AHEAD_US;
 use crate::sighted::Sighted;
-use crate::step::{Part, Shape, Write, find, line_of, print_as_seen};
+use crate::step::{Locked, Part, Shape, Write, find, line_of, print_as_seen};
 
 /// The kind of part that a request becomes.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -97,6 +97,7 @@ pub(crate) fn part_for(
 fn writes_of(shown: &mut Layout, live: Sighted, request: &Request) -> Vec<Write> {
     let Ok(authored) = shown.rehearse(Trial::writer(), 0, request) else { return Vec::new() };
     let (edit, mut holds, mut seen) = (authored.edit.priority(), shown.holds(), FxHashSet::default());
+    let (mut levers, mut locked) = (Levers::new(shown), Vec::new());
     let write = |op| {
         let Op::Write { shape, field, value } = op else { return None };
         let found = shown.shape_with(shape.resolve(edit))?;
@@ -104,12 +105,21 @@ fn writes_of(shown: &mut Layout, live: Sighted, request: &Request) -> Vec<Write>
         let value = if field.is_ousted_by(&value) { Value::Absent } else { value };
         let attr = shown.raw().attr(found.slot(), &field);
         let is_free = attr.map_or_else(|| !found.is_frozen(), |attr| holds.on(attr) == Hold::Free);
-        (is_free && seen.insert((found.slot(), field.clone()))).then(|| {
-            let shape = Shape::of(found);
-            Write { replaced: replaced(found, live, &field), shape, field, value }
-        })
+        let is_locked = !field.is_text() && attr.is_some_and(|attr| holds.on(attr) == Hold::Locked);
+        ((is_free || is_locked) && seen.insert((found.slot(), field.clone()))).then_some(())?;
+        if is_locked {
+            let goes_through = attribute_of(found, &field).is_some_and(|it| levers.goes_through(it));
+            locked.push(Locked { line: line_of(found), field, value: goes_through.then_some(value) });
+            return None;
+        }
+        let replaced = replaced(found, live, &field);
+        Some(Write::new(Shape::of(found), field, value, replaced))
     };
-    authored.edit.ops.into_iter().rev().filter_map(write).collect()
+    let mut writes = Vec::from_iter(authored.edit.ops.into_iter().rev().filter_map(write));
+    if let Some(first) = writes.first_mut() {
+        first.locked = locked;
+    }
+    writes
 }
 
 /// What the author sees there, unless the branch hides another value that the shape's live twin has, or that
@@ -149,8 +159,7 @@ pub(crate) fn terms_of(shown: &Layout, live: Sighted, run: &[&Request]) -> Vec<W
     let shapes = names.iter().filter_map(|name| shown.shape(name));
     let terms = shapes.filter(|&it| find(live.layout, line_of(it)).is_some()).flat_map(|shape| {
         shape.attributes().map(move |it| {
-            let (field, replaced) = (it.field().clone(), replaced(shape, live, it.field()));
-            Write { shape: Shape::of(shape), field, value: it.value(), replaced }
+            Write::new(Shape::of(shape), it.field().clone(), it.value(), replaced(shape, live, it.field()))
         })
     });
     terms.collect()

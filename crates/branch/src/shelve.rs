@@ -182,7 +182,7 @@ impl Shelf<'_> {
             self.write_pins_back();
         }
         self.pins.iter_mut().for_each(|pins| pins.lay(&part));
-        self.step.push(part);
+        self.step.push(part, false);
     }
 
     fn write(&self, shape: Id, field: Field, value: Value) -> Write {
@@ -190,7 +190,7 @@ impl Shelf<'_> {
         let was_seen =
             |it: &ShapeView| attribute_of(*it, &field).is_none_or(|it| self.outset.had(it.written()));
         let replaced = find(self.live, shape.1).filter(was_seen).map(|it| value_of(it, &field));
-        Write { shape, field, value, replaced }
+        Write::new(shape, field, value, replaced)
     }
 
     fn push_all(&mut self, parts: Vec<Part>) {

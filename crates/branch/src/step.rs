@@ -40,6 +40,9 @@ pub(crate) struct Step {
     /// In order. They are no part, so that a program at level 7 can read the step.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub rankings: Vec<Ranking>,
+    /// The places of the parts that are of one edit with the part before.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub joined: BTreeSet<usize>,
 }
 
 /// A run of requests of one kind.
@@ -71,6 +74,29 @@ pub(crate) struct Write {
     pub value: Value,
     /// What its author saw there, unless that hid a live value.
     pub replaced: Option<Value>,
+    /// For the first of a `set`, the writes to locked numbers beside it. They are kept apart, since a program at level 7 would ask
+    /// about each.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub locked: Vec<Locked>,
+}
+
+/// A write that moves nothing by itself. It decides which lever the next write to its attribute goes through to.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Locked {
+    pub line: Id,
+    pub field: Field,
+    /// What it came to, if it went through. No other value was ever seen.
+    pub value: Option<Value>,
+}
+
+impl Write {
+    pub fn new(shape: Shape, field: Field, value: Value, replaced: Option<Value>) -> Self {
+        Self { shape, field, value, replaced, locked: Vec::new() }
+    }
+
+    fn locked_places(&self) -> impl Iterator<Item = (Id, &Field)> {
+        self.locked.iter().map(|it| (it.line, &it.field))
+    }
 }
 
 impl Shape {
@@ -127,21 +153,25 @@ impl Step {
         self.parts.iter().flat_map(|part| if let Part::Write(writes) = part { &writes[..] } else { &[] })
     }
 
-    /// Adds a part. The frames of a drag take one another's place.
-    pub fn push(&mut self, mut part: Part) {
+    /// Adds a part, which may be of one edit with the last. The frames of a drag take one another's place.
+    pub fn push(&mut self, mut part: Part, mut is_joined: bool) {
         if let (Some(Part::Write(earlier)), Part::Write(writes)) = (self.parts.last_mut(), &mut part) {
             let places = writes.iter().enumerate().map(|(at, it)| ((it.shape.1, it.field.clone()), at));
             let places = rustc_hash::FxHashMap::from_iter(places);
             let place_of = |write: &Write| places.get(&(write.shape.1, write.field.clone())).copied();
             // Where the writes of one `set` compete, those that were sources win. So it matters what was written before.
-            if earlier.len() == writes.len() && earlier.iter().map(place_of).eq((0..writes.len()).map(Some)) {
+            if earlier.iter().map(place_of).eq((0..writes.len()).map(Some))
+                && earlier.iter().zip(&*writes).all(|(old, new)| old.locked_places().eq(new.locked_places()))
+            {
                 writes
                     .iter_mut()
                     .zip(earlier)
                     .for_each(|(write, first)| write.replaced = first.replaced.take());
                 self.parts.pop();
+                is_joined &= self.joined.remove(&self.parts.len());
             }
         }
+        self.joined.extend(is_joined.then_some(self.parts.len()));
         self.parts.push(part);
     }
 

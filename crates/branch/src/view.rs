@@ -6,7 +6,7 @@ use loft_layout::{
 };
 use rustc_hash::FxHashMap;
 
-use crate::lay::{AHEAD_US, Notes, lay, lay_rankings, lay_step, writer_in_views};
+use crate::lay::{AHEAD_US, Notes, lay, lay_rankings, lay_step, next_time_us, writer_in_views};
 use crate::note::{Asked, Kind, check_unfrozen, part_for, pulled, terms_of};
 use crate::outset::Outset;
 use crate::posts::stamp_in;
@@ -174,7 +174,8 @@ impl View {
         asked.runs.iter().flat_map(|it| &it.1).try_for_each(|it| check_unfrozen(self.layout(), it))?;
         let live = Sighted { layout: live, sight };
         let mut step = self.take_open_step(live, now_us);
-        for (kind, run) in &asked.runs {
+        let since_us = next_time_us(self.layout());
+        for (at, (kind, run)) in asked.runs.iter().enumerate() {
             let Self { stack, writer, shapes_made, .. } = self;
             let origin = |name: &str| {
                 asked.origins.get(name).copied().unwrap_or_else(|| {
@@ -184,8 +185,10 @@ impl View {
             };
             let part = part_for((&mut stack.trial.layout, live), (*kind, run), origin);
             let terms = terms_of(self.layout(), live, run);
-            self.add(&mut step, part);
-            pulled(self.layout(), terms).into_iter().for_each(|part| self.add(&mut step, part));
+            self.add(&mut step, part, (at > 0).then_some(since_us));
+            pulled(self.layout(), terms)
+                .into_iter()
+                .for_each(|part| self.add(&mut step, part, Some(since_us)));
         }
         let (known, after) = (step.rankings.len(), step.parts.len());
         step.rankings.extend(ranks.into_iter().filter_map(|(name, ranks)| {
@@ -197,11 +200,13 @@ impl View {
         Ok(())
     }
 
-    fn add(&mut self, step: &mut Step, part: Part) {
+    /// A part that is not the first of its edit comes with the time at which that began.
+    fn add(&mut self, step: &mut Step, part: Part, since_us: Option<u64>) {
         let stamp = self.stamp(step);
         lay(&mut self.stack.trial, stamp, &part, &mut Notes::default());
+        since_us.into_iter().for_each(|it| self.stack.trial.layout.join_edits_since(it));
         self.forget_requests();
-        step.push(part);
+        step.push(part, since_us.is_some());
     }
 
     /// Ends the open step, and gives the edit of the live layout that saves it. A step that is too large is undone. If the

@@ -31,6 +31,7 @@ mod heal_tests;
 mod identities;
 mod image;
 mod intent;
+mod joined;
 mod keeps;
 mod load;
 mod mend;
@@ -170,12 +171,14 @@ pub struct Layout {
     is_at_level_7: bool,
     /// Whether the edit that is being made must leave each attribute its type, whatever the level.
     keeps_types: bool,
+    /// The first and last time of each run of edits that are [joined].
+    joined_us: BTreeMap<u64, u64>,
 }
 
 loft_solver::in_pieces! {
     Layout: solver; shapes, constraints, forms, gears, freezes, posts, waiting, unjudged, reserve, rejections,
     slot_versions, writers, forgotten, latest_time, removed, curtain_calls, rising, is_judging, one_value_us,
-    readings_us, is_at_level_7, keeps_types; checks
+    readings_us, is_at_level_7, keeps_types, joined_us; checks
 }
 
 impl Layout {

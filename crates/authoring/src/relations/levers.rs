@@ -115,12 +115,12 @@ impl<'a> Levers<'a> {
             self.links.expand(&mut row, |_, _| true)?;
             row.constant = Fraction::from_micrometres(solver.value(attr).checked_sub(aim)?);
             rows.iter().try_for_each(|(lever, earlier)| row.eliminate(lever.moved, earlier))?;
-            let edit_of = |attr| solver.written(attr).1.with_part(0);
+            let came_with_it =
+                |lever| layout.are_of_one_edit(solver.written(lever).1, solver.written(attr).1);
             let mut levers = self.of(attr);
             levers.retain(|it| row.terms.contains_key(&it.moved) && !fixed.contains(&it.written));
-            let age = |it: &Lever| {
-                (!it.is_own, edit_of(it.written) != edit_of(attr), self.links.flow.strength(it.written))
-            };
+            let age =
+                |it: &Lever| (!it.is_own, !came_with_it(it.written), self.links.flow.strength(it.written));
             rows.extend(levers.into_iter().min_by_key(age).map(|lever| (lever, row.to_link(layout))));
         }
         let (mut distances, mut values) = (FxHashMap::<Attr, i64>::default(), Vec::new());

@@ -14,7 +14,7 @@ use loft_layout::{Edit, Layout, Reason, Request, Value, Writer};
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 
-use self::support::{random_request, seeds, seeds_with_relations, seeds_with_types};
+use self::support::{random_request, seeds, seeds_with_relations, seeds_with_types, with_relations};
 
 /// What a layout shows, by shape. Its ties are under no shape.
 fn picture(layout: &Layout) -> BTreeSet<(String, String)> {
@@ -108,9 +108,26 @@ fn random_layout(random: &mut ChaCha8Rng) -> Layout {
     layout
 }
 
+/// Mostly moves along x, some of them in batches, and enough relations for many to go through.
+fn move_among_relations(layout: &Layout, random: &mut ChaCha8Rng, depth: u32) -> Request {
+    let shape = layout.shapes().take(5).choose(random).map(|it| it.name().into()).unwrap_or_default();
+    match random.random_range(0..10) {
+        0..2 if depth == 0 => {
+            Request::Batch((0..3).map(|_| move_among_relations(layout, random, 1)).collect())
+        }
+        0..6 => Request::Move { shapes: vec![shape], dx: random.random_range(1..9) * 6_000, dy: 0 },
+        _ => {
+            let mut requests = std::iter::repeat_with(|| with_relations(layout, random, depth));
+            let relation = requests.by_ref().take(3).find(|it| matches!(it, Request::Restate { .. }));
+            relation.or_else(|| requests.next()).unwrap()
+        }
+    }
+}
+
 #[test]
 fn a_branch_shows_lists_and_publishes_what_its_edits_would_have_made() {
-    for (seed, random_request) in seeds_with_types(300) {
+    let moves = seeds(300).map(|seed| (seed, move_among_relations as _));
+    for (seed, random_request) in seeds_with_types(300).chain(seeds_with_relations(200)).chain(moves) {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         let mut direct = random_layout(random);
         let mut desk = Desk::on(direct.clone());
@@ -121,6 +138,10 @@ fn a_branch_shows_lists_and_publishes_what_its_edits_would_have_made() {
             assert_eq!(desk.view.edit(&desk.live, 0, &request).is_ok(), is_made, "{context}");
             assert_same(&direct, desk.view.layout(), &context);
             random.random_bool(0.7).then(|| desk.post());
+            // The next edit is then made on what the steps have stored.
+            if seed % 2 == 1 {
+                desk.view.renew(&desk.live);
+            }
         }
         desk.post();
         let (plan, context) = (desk.compare().plan, format!("seed {seed}"));
@@ -171,6 +192,67 @@ fn shelved_edits_are_published_as_they_were_made() {
         desk.publish();
         assert_same(&laptop, &desk.live, &format!("seed {seed}"));
     }
+}
+
+#[test]
+fn a_repeated_move_through_a_relation_keeps_its_source_as_it_would_live() {
+    let mut desk = Desk::on(Layout::new());
+    desk.colleague(
+        r#"{"op":"create","shape":"A","kind":"box"}
+        {"op":"create","shape":"B","kind":"box","x":100}
+        {"op":"create","shape":"C","kind":"box","x":200}
+        {"op":"create","shape":"D","kind":"box","x":300}
+        {"op":"define","constraint":"p","eq":"C.x - B.x = B.x - A.x","restate":true}
+        {"op":"define","constraint":"q","eq":"D.x - C.x = B.x - A.x","restate":true}"#,
+    );
+    let mut direct = desk.live.clone();
+    let locked = ["A", "B", "C", "D"].into_iter().find(|it| {
+        let attribute = direct.attribute(&format!("{it}.x")).unwrap();
+        loft_authoring::Levers::new(&direct).goes_through(attribute)
+    });
+    for _ in 0..3 {
+        let nudge = format!(r#"{{"op":"move","shapes":["{}"],"dx":60}}"#, locked.unwrap());
+        make(&mut direct, 5, &parse(&nudge));
+        desk.step(&nudge);
+        assert_same(&direct, desk.view.layout(), "as it is made");
+        desk.view.renew(&desk.live);
+    }
+    let mut untied = Desk { live: desk.live.clone(), view: desk.view.clone() };
+    desk.publish();
+    assert_same(&direct, &desk.live, "as it is published");
+
+    untied.colleague(r#"{"op":"remove","constraint":"p"}"#);
+    untied.colleague(r#"{"op":"remove","constraint":"q"}"#);
+    assert_eq!(xs(untied.view.layout(), [locked.unwrap()]), xs(&direct, [locked.unwrap()]));
+}
+
+#[test]
+fn a_write_that_a_lock_held_counts_for_the_choice_of_a_source_and_never_shows() {
+    let mut desk = Desk::on(Layout::new());
+    desk.colleague(
+        r#"{"op":"create","shape":"A","kind":"box"}
+        {"op":"create","shape":"B","kind":"box","x":100}
+        {"op":"create","shape":"C","kind":"box","x":200}"#,
+    );
+    desk.colleague(r#"{"op":"define","constraint":"lock","eq":"C.x := 200"}"#);
+    let (mut direct, held) = (desk.live.clone(), r#"{"op":"set","values":{"C.x":7,"B.x":100}}"#);
+
+    let mut unlocked = Desk { live: desk.live.clone(), view: desk.view.clone() };
+    unlocked.step(held);
+    unlocked.colleague(r#"{"op":"remove","constraint":"lock"}"#);
+    assert_eq!(xs(unlocked.view.layout(), ["C"]), [200]);
+
+    for edit in [
+        held,
+        r#"{"op":"remove","constraint":"lock"}"#,
+        r#"{"op":"define","constraint":"p","eq":"C.x = 2 * B.x - A.x","adjust":["C.x"],"restate":true}"#,
+        r#"{"op":"move","shapes":["C"],"dx":60}"#,
+    ] {
+        make(&mut direct, 5, &parse(edit));
+        desk.step(edit);
+    }
+    assert_eq!(xs(&direct, ["A", "B", "C"]), [0, 130, 260]);
+    assert_same(&direct, desk.view.layout(), "after the move");
 }
 
 #[test]

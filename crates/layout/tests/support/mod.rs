@@ -107,23 +107,24 @@ pub fn seeds_with_types(count: u64) -> impl Iterator<Item = (u64, Requests)> {
 /// The [`seeds`] with requests among which are equations to be restated, and bounds.
 #[allow(dead_code, reason = "only some of the tests that share this file use it")]
 pub fn seeds_with_relations(count: u64) -> impl Iterator<Item = (u64, Requests)> {
-    let with_relations: Requests = |layout, random, depth| {
-        let mut shapes = Vec::from_iter(layout.shapes().map(|it| attribute_name(&it.name(), "x")));
-        shapes.shuffle(random);
-        let eq = match (&shapes[..], random.random_range(0..12)) {
-            ([a, b, c, d, ..], 0) => format!("{a} - {b} = {c} - {d}"),
-            ([a, b, c, ..], 1) => format!("{a} - {b} = {b} - {c}"),
-            ([a, b, ..], 2) => format!("{a} {} {b} + 2", [">=", "<="].choose(random).unwrap()),
-            _ => return random_request(layout, random, depth),
-        };
-        Request::Restate {
-            constraint: format!("r{}", random.random_range(0..200)),
-            eq,
-            adjust: None,
-            computes: None,
-        }
+    seeds(count).map(|seed| (seed, with_relations as Requests))
+}
+
+pub fn with_relations(layout: &Layout, random: &mut ChaCha8Rng, depth: u32) -> Request {
+    let mut shapes = Vec::from_iter(layout.shapes().map(|it| attribute_name(&it.name(), "x")));
+    shapes.shuffle(random);
+    let eq = match (&shapes[..], random.random_range(0..12)) {
+        ([a, b, c, d, ..], 0) => format!("{a} - {b} = {c} - {d}"),
+        ([a, b, c, ..], 1) => format!("{a} - {b} = {b} - {c}"),
+        ([a, b, ..], 2) => format!("{a} {} {b} + 2", [">=", "<="].choose(random).unwrap()),
+        _ => return random_request(layout, random, depth),
     };
-    seeds(count).map(move |seed| (seed, with_relations))
+    Request::Restate {
+        constraint: format!("r{}", random.random_range(0..200)),
+        eq,
+        adjust: None,
+        computes: None,
+    }
 }
 
 fn on_early_shape(layout: &Layout, random: &mut ChaCha8Rng, field: &str) -> String {
