@@ -32,9 +32,10 @@ It needs no thaw either. If a formula led from the lost shape to a free one, whi
 | **only while its author is choosing the ties** | Chosen. The author must see them in force, to find those that clash. After that such a tie computes only what is held anyway, so it loses nothing by waiting. Its verdict never needed the exemption |
 
 While it waits and holds, it is listed as no problem, and a copy of its shapes has it.
-That changes the digest of a layout with a pending mending, so the mending says which rule it goes by, in a third tag where its freeze had an option. One that is made at level 7 keeps the old rule, as a known issue.
+That changes the digest of a layout with a pending mending, so something must say which rule holds. At first the mending did, in a third tag where its freeze had an option. But one that was made at level 7 then kept the old rule, however late it came.
+Now the layout does: the first edit at level 8 that changes a layout with a freeze says `OneValue`, and from then on no mending is exempt. The tag is gone. [Before that edit](../limits-that-no-fix-removes.md#a-stale-mending-among-edits-of-level-7) the old rule has to hold.
 
-**Tests.** `a_mending_of_a_freeze_that_was_thawed_moves_nothing_in_the_next`, and the three after it.
+**Tests.** `a_mending_of_a_freeze_that_was_thawed_moves_nothing_in_the_next`, and the four after it.
 
 ## A clone's folder loses sight of deposits
 

@@ -229,11 +229,48 @@ fn nor_does_one_whose_freeze_stands_move_what_another_has_frozen_meanwhile() {
     mend_late(with_a_lost_input(&["A"]), None, false);
 }
 
-/// A known issue. Release 0.5.0 lets in its ties among pinned values, whichever freeze has pinned those.
+/// A is frozen and lost, all at level 7.
+fn with_an_input_lost_at_level_7() -> Layout {
+    let mut layout = Layout::new();
+    layout.authoring_at_level_7(true, |it| {
+        lose_frozen(it, vec![define("c", "B.w := A.x")], &["A"], vec![delete("A")])
+    });
+    layout
+}
+
 #[test]
-#[should_panic(expected = "the stale mending has moved it")]
 fn nor_does_one_that_was_made_at_level_7() {
-    mend_late(with_a_lost_input(&["A"]), None, true);
+    mend_late(with_an_input_lost_at_level_7(), None, true);
+}
+
+/// Until the first edit at level 8, a layout is one that 0.5.0 could have, and must show what that shows.
+#[test]
+fn nor_where_the_freeze_was_too_once_anybody_has_edited_at_level_8() {
+    let (mut layout, mut mending) = (with_an_input_lost_at_level_7(), None);
+    layout.authoring_at_level_7(true, |layout| {
+        mending = Some(layout.clone().author(Writer::from_random(3), 20, &mend()).unwrap().edit);
+        for request in [set("B.w"), freeze("fore", "B"), create("C")] {
+            settle(layout, request);
+        }
+    });
+    let (mending, mut author) = (mending.unwrap(), layout.clone());
+    let newer = author.author(Writer::from_random(4), 30, &set("C.x")).unwrap().edit;
+    author.apply(&mending);
+    author.solve();
+
+    layout.apply(&mending);
+    layout.solve();
+    let before = layout.digest();
+    assert_eq!(layout.get("B.w"), Some(Value::Number(0)));
+    layout.rehearse(Writer::from_random(4), 30, &set("C.x")).unwrap();
+    assert_eq!(layout.digest(), before);
+    layout.apply(&newer);
+    layout.solve();
+    for mut copy in [Layout::load(&layout.snapshot()).unwrap(), layout] {
+        copy.solve();
+        copy.self_check().unwrap();
+        assert_eq!((copy.get("B.w"), copy.digest()), (Some(Value::Number(5_000)), author.digest()));
+    }
 }
 
 #[test]
@@ -266,13 +303,17 @@ fn settle(layout: &mut Layout, request: Request) -> Vec<String> {
 /// A and B are set up, and some are frozen. A laptop that has not heard of that makes an edit.
 fn frozen_unheard(setup: Vec<Request>, frozen: &[&str], unheard: Vec<Request>) -> Layout {
     let mut layout = Layout::new();
-    settle(&mut layout, Request::Batch([vec![create("A"), create("B")], setup].concat()));
+    lose_frozen(&mut layout, setup, frozen, unheard);
+    layout
+}
+
+fn lose_frozen(layout: &mut Layout, setup: Vec<Request>, frozen: &[&str], unheard: Vec<Request>) {
+    settle(layout, Request::Batch([vec![create("A"), create("B")], setup].concat()));
     let late = layout.clone().author(Writer::from_random(2), 9, &Request::Batch(unheard)).unwrap().edit;
     let sign = Sign { name: "aft".into(), ..Sign::default() }.into();
-    settle(&mut layout, Request::Freeze { sign, shapes: frozen.iter().map(|&it| it.into()).collect() });
+    settle(layout, Request::Freeze { sign, shapes: frozen.iter().map(|&it| it.into()).collect() });
     layout.apply(&late);
-    judge(&mut layout);
-    layout
+    judge(layout);
 }
 
 fn mend() -> Request {

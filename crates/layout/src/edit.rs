@@ -163,7 +163,7 @@ pub enum Op {
     /// been heard from since.
     Undoes { since_us: u64, heard: Box<[Priority]> },
     /// Says that from its edit's time on, a name shows only the later of a number and a text. The first edit to write a further
-    /// attribute at level 8 has it.
+    /// attribute at level 8 has it. So has the first to change a layout that has a freeze, since it also has a mending's ties wait.
     OneValue,
     /// Says that its author had so many rulings, and so all the edits that those have cut. It needs level 8.
     HadRulings(u64),

@@ -128,6 +128,9 @@ impl Layout {
     }
 
     pub(crate) fn merge_one_value(&mut self, time_us: Option<u64>) {
+        if self.one_value_us.is_none() && time_us.is_some() {
+            self.review_exemptions();
+        }
         self.one_value_us = self.one_value_us.into_iter().chain(time_us).min();
     }
 
@@ -153,8 +156,8 @@ impl Layout {
         Ok(())
     }
 
-    /// Lets `author` make edits for a cluster that may be at level 7. None says [`Op::OneValue`], changes a type before one has,
-    /// or mends in the form of level 8. Nor does one on a clone that `author` makes.
+    /// Lets `author` make edits for a cluster that may be at level 7. None says [`Op::OneValue`], or changes a type before one
+    /// has. Nor does one on a clone that `author` makes.
     pub fn authoring_at_level_7<T>(&mut self, is_at_level_7: bool, author: impl FnOnce(&mut Self) -> T) -> T {
         let before = std::mem::replace(&mut self.is_at_level_7, is_at_level_7);
         let outcome = author(self);

@@ -120,6 +120,19 @@ impl Draft<'_> {
         Ok(())
     }
 
+    /// Tells a layout that has a freeze of level 8, so that no mending can move a frozen value, however old it is.
+    /// An edit that leaves the digest alone does not, and nor does a thaw, which must be by itself.
+    pub(super) fn end_exemptions(&mut self) -> Result<(), Refusal> {
+        let changes_layout = |op: &Op| match op {
+            Op::Write { field, .. } => !field.is_hidden(),
+            Op::Create { .. } | Op::Delete { .. } | Op::Define { .. } | Op::Remove { .. } => true,
+            _ => matches!(op, Op::Check { .. } | Op::Uncheck { .. } | Op::Freeze(_)),
+        };
+        let raw = self.layout.raw();
+        let is_due = self.layout.has_freezes() && raw.one_value_us().is_none() && raw.may_change_types();
+        if is_due && self.ops.iter().any(changes_layout) { self.push(Op::OneValue) } else { Ok(()) }
+    }
+
     /// Ends the pins that freezes no longer need, if it was asked to.
     pub(super) fn loosen(&mut self) -> Result<(), Refusal> {
         for id in Vec::from_iter(self.layout.freezes().take_while(|_| self.loosens).map(|it| it.id())) {

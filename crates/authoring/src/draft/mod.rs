@@ -298,6 +298,7 @@ fn draft(
     let outcome = outcome.and_then(|()| draft.check_writer(request)).and_then(|()| draft.request(request, 0));
     let outcome = outcome.and_then(|()| draft.tidy()).and_then(|()| draft.turn_on_what_is_new());
     let outcome = outcome.and_then(|()| draft.loosen()).and_then(|()| draft.note_shift());
+    let outcome = outcome.and_then(|()| draft.end_exemptions());
     let outcome = outcome.and_then(|()| draft.check_growth()).and_then(|()| draft.record_newcomers(&retied));
     let outcome = outcome.and_then(|()| draft.name_displaced());
     let outcome = outcome.and_then(|()| draft.check_size()).and_then(|()| draft.check_thaw_is_alone());

@@ -4,12 +4,12 @@
 //! One that has a free attribute takes no pin's place, and leaves every other pending one a free attribute too.
 //!
 //! While the author of a mending chooses its ties, one whose terms are all pinned is **exempt**, so that it is seen to fit and
-//! to hold. Elsewhere the pins may be others, so it then waits for its verdict. One from before level 8 stays exempt.
+//! to hold. Elsewhere the pins may be others, so it then waits for its verdict. In a layout that has had no
+//! [edit of level 8](crate::Op::OneValue) it stays exempt, as it does in 0.5.0.
 
 use loft_solver::{Attr, Con, Hold};
 use smallvec::SmallVec;
 
-use super::op::Whole;
 use crate::constraints::Queue;
 use crate::{Id, Layout, Priority, Sign, Subject};
 
@@ -39,10 +39,14 @@ impl Layout {
         self.update_pins();
     }
 
+    /// Has the next solve look again at which ties are exempt.
+    pub(crate) fn review_exemptions(&mut self) {
+        self.freezes.is_stale |= !self.freezes.all.is_empty();
+    }
+
     pub(super) fn is_exempt(&self, definition: Id, mut terms: impl Iterator<Item = Attr>) -> bool {
         let exempts = |part: &Id| {
-            matches!(self.freezes.all[part].freeze.whole, Whole::Of(_))
-                || self.freezes.mending_in_hand == Some(part.with_part(0))
+            self.one_value_us.is_none() || self.freezes.mending_in_hand == Some(part.with_part(0))
         };
         self.mending_with(definition).filter(exempts).is_some_and(|part| {
             let is_firm = |tier| tier <= self.freezes.last_accepted || tier == self.freezes.all[&part].tier;

@@ -5,7 +5,7 @@ use loft_solver::{Attr, Tier};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::blueprint::Blueprint;
-use super::op::{Pinned, Pins, Whole};
+use super::op::{Pinned, Pins};
 use super::{Freeze, FreezeView};
 use crate::{Field, Id, Layout, Priority, Reason, Ref, Rejection, Subject};
 
@@ -77,7 +77,7 @@ impl Layout {
         let by_shape = || placed.chunk_by(|a, b| self.solver.owner(a.0) == self.solver.owner(b.0));
         Freeze {
             sign: self.freezes.all[&freeze].freeze.sign.clone(),
-            whole: Whole::Of(Ref(freeze)),
+            whole: Some(Ref(freeze)),
             shapes: by_shape().map(|it| Ref::new(self.shapes.id(self.solver.owner(it[0].0)), edit)).collect(),
             frozen: 0,
             pins: Pins::of(self, by_shape()),

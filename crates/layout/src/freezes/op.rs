@@ -38,32 +38,13 @@ impl fmt::Display for Sign {
     }
 }
 
-/// The freeze that another is a part of.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Whole {
-    None,
-    /// A loosening's, or that of a mending from before level 8, whose ties can be [exempt](super::barring) at every copy.
-    Of(Ref),
-    /// A mending's. It needs level 8.
-    Mended(Ref),
-}
-
-impl Whole {
-    pub fn as_ref(&self) -> Option<&Ref> {
-        if let Self::Of(whole) | Self::Mended(whole) = self { Some(whole) } else { None }
-    }
-
-    pub fn as_mut(&mut self) -> Option<&mut Ref> {
-        if let Self::Of(whole) | Self::Mended(whole) = self { Some(whole) } else { None }
-    }
-}
-
 /// The values that some shapes are to keep.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Freeze {
     /// Its name, owner and note.
     pub sign: Sign,
-    pub(crate) whole: Whole,
+    /// The freeze that it is a part of.
+    pub(crate) whole: Option<Ref>,
     /// The shapes that it freezes, oldest first, and then those of which it only pins inputs.
     pub(crate) shapes: Box<[Ref]>,
     pub(super) frozen: usize,
@@ -81,7 +62,7 @@ impl fmt::Debug for Freeze {
 impl Freeze {
     /// The freeze that it is a part of, if it pins shapes which have come back after a breach, or [loosens](Self::loosens) that.
     pub fn mends(&self) -> Option<Id> {
-        self.whole.as_ref().map(|it| it.0)
+        self.whole.map(|it| it.0)
     }
 
     /// The shapes that it freezes.

@@ -11,7 +11,7 @@ use loft_solver::{Attr, Con, Flow, Hold, Holds, Solver};
 use rustc_hash::FxHashMap;
 
 use super::blueprint::Blueprint;
-use super::op::{Pins, Whole};
+use super::op::Pins;
 use super::{Freeze, MAX_PINS, Sign};
 use crate::{Id, Layout, Priority, Reason, Ref, Refusal};
 
@@ -147,8 +147,6 @@ impl Layout {
         }
         let pins = Pins::of(self, shapes.iter().map(|shape| &*by_shape[shape]));
         let shapes = shapes.iter().map(|&shape| Ref::new(self.shapes.id(shape), edit)).collect();
-        let whole =
-            mends.map(Ref).map_or(Whole::None, if self.is_at_level_7 { Whole::Of } else { Whole::Mended });
-        Ok((Freeze { sign, whole, shapes, frozen, pins, blueprint }, survey.pins))
+        Ok((Freeze { sign, whole: mends.map(Ref), shapes, frozen, pins, blueprint }, survey.pins))
     }
 }

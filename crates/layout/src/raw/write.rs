@@ -60,6 +60,7 @@ impl RawMut<'_> {
     /// Takes back the first [`Op::OneValue`].
     pub fn forget_one_value(self) {
         self.0.one_value_us = None;
+        self.0.review_exemptions();
     }
 
     /// Takes back the first [`Op::TurnOn`] of a reading, or does what one would that was in the latest edit.
