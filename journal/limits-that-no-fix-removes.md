@@ -36,3 +36,36 @@ Ann signs out at host A. Kari is signed in at host B, in another domain, and B h
 The browser keeps the two hosts' storage apart, so A's page holds the same in both, and the cluster has had the same requests. To end Kari's token in the first is to end it in the second, and any viewer could then sign the whole yard out.
 
 Only a visit between the hosts tells the histories apart. One at each sign-in would miss the same hosts: A may be down then, or out of reach behind the proxy. So the page says which hosts it has reached, and visits a node's once that answers.
+
+## An edit from beyond the reach
+
+Promise 2 would have every offline edit settled in priority order, however old. That takes storage which grows without end, even for three shapes and a program that stores whatever it likes.
+
+A laptop goes offline. The office then plays n rounds. In round i it sets `A.x` to 0, defines and removes `C.x := B.x + k * A.x` with a factor k of its choice, and defines and removes `B.x := C.x`. All values stay 0, so the layout ends alike whatever the factors were.
+Now the laptop returns with one edit, `A.x = 1`, which it made just after the start of some round. In priority order, `B.x` ends as that round's factor. The servers did not know the round, and the laptop never heard the factors.
+So the servers must be able to give back any of n freely chosen numbers, and two lists of factors cannot leave them with the same bytes. With factors up to a million that is 20 bits a round, and some n exceeds any disk. `a_late_write_can_make_any_removed_formula_matter` plays three rounds.
+
+| way out | why it is none |
+|---|---|
+| Stop taking edits when the past fills the disk | A laptop that is lost looks like one that is away, so one lost laptop would stop the yard for good |
+| Refuse the edit, or put it on a branch | That breaks the promise that offline work is kept, and a cut-off site has called it saved before any cut can say that it is too old. Made again today, it leaves the freed shape at 0 too |
+| List the shapes that may be wrong | It places none of them. And an exact list needs the past again, to know which factors were 0, so it would hold every shape that was freed since the edit. The author is told that the edit was too old |
+
+This says that some reach must exist. It does not say that ours is the longest that a disk of its size could give.
+
+## One small import at two sites
+
+A cut-off site imports a small file and shows it at once, as 0.5.0's manual promises. It cannot tell whether the other side is doing the same, so both do. People may then move, tie and freeze either set.
+
+After the heal, take two runs with the same bytes. In one, two people each loaded the block that the yard needs once. In the other, each loaded a standard pump set for their own room, and has yet to move it there. With no cut the second would have been refused for its ids, and its author would have dropped it in the first run and renamed it in the second.
+Deleting or merging a set is wrong in the second run, and keeping both in silence is wrong in the first. Deleting only a set that nobody has touched fails too: a laptop may hold work on it, which no server can see, and a deletion is final.
+
+So the program asks. Each shape is a `double`, which stops a release until somebody deletes one set or accepts it. That now [holds after either set has been changed](bugs/things-that-only-looked-the-same.md).
+A large import differs because it is hidden until its verdict, so nobody has worked on it. Treating a small one so would keep it from a cut-off site until the heal.
+
+## A stale mending among edits of level 7
+
+In 0.5.0, a mending can move a value that a colleague has frozen meanwhile, until its verdict. From a layout's first change at level 8 it [cannot](bugs/a-sweep-with-the-new-dice.md#a-stale-mending-moves-a-frozen-value), whichever program made the mending or the freeze.
+
+Before that change, the layout is a set of edits and rulings that a copy of 0.5.0 can hold too, or have stored. Copies with the same edits show the same values, and what a release stored opens with the same values. So a new program must show the moved value there, with its breach.
+The only way out is a further edit. The upgrade could make one by itself, which would shorten the time and not end it, since a copy can get the mending first. We do not, because it would change the digest of a layout that nobody has touched.

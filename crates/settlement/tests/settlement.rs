@@ -110,6 +110,29 @@ impl Yard {
     }
 }
 
+/// Why there is a reach: the office's layout ends alike whatever the factors, and a late write can ask for any one of them.
+#[test]
+fn a_late_write_can_make_any_removed_formula_matter() {
+    let factors = [7, 1_234, 98_765];
+    for asked in 0..factors.len() {
+        let mut yard = Yard::new(u64::MAX, "C.y := 0");
+        for (round, factor) in factors.into_iter().enumerate() {
+            yard.in_office(set("A.x", 0));
+            if round == asked {
+                yard.on_laptop(set("A.x", 1));
+            }
+            for eq in [&format!("C.x := B.x + {factor} * A.x"), "B.x := C.x"] {
+                yard.in_office(define("d", eq));
+                yard.in_office(remove("d"));
+            }
+        }
+        yard.in_office(set("A.x", 0));
+        assert_eq!(yard.shows(), [0, 0]);
+        yard.come_back();
+        assert_eq!(yard.shows(), [0, factors[asked]]);
+    }
+}
+
 #[test]
 fn a_laptop_that_frees_a_shape_and_moves_it_finds_it_moved_however_late_it_is() {
     for total_bytes in [u64::MAX, 0] {
