@@ -17,6 +17,25 @@ A copy that saw an edit which was then written off can be served by nobody, and 
 
 It now writes a layout file and reloads, once a `sync` of all sites has succeeded and no node has served it for five seconds more. A branch was the other choice. But a copy keeps no past edits, so the step would be a
 difference from the live layout, and would also take back all that colleagues have done since. It reloads by handing over to a new process, as for an upgrade: a copy's vector never goes back, and a new run already puts
-unsaved edits on trial. A new run on a folder writes the same file before it gives up saved edits of its own.
+unsaved edits on trial.
 
-**Left.** A new run, or a tab that is reloaded by hand, replaces a stored copy that has only colleagues' lost edits without a word.
+## A new run, and a reloaded tab
+
+Those replaced a stored copy without a word, if only colleagues' edits were lacking. A tab gave up even its own saved edits so. The difficulty is that a node which lacks some of a stored copy has usually lost nothing: it lags, or a site is away.
+
+| option | |
+|---|---|
+| Insist on all of it, as on own edits | Not built. A laptop that was carried from a site which is cut off would get no news until that is back, and a reload would no longer be the way out |
+| Write the file at every such replacement | Not built. A false alarm after each cut, and 20 s of a tab's time on a real ship |
+| Leave it as a [side](two-sides-in-one-stored-copy.md) | Not built. Three newer ones push it out, and only a server can compare vectors across a seal |
+| **Hold it, and ask after a sync** | Built. The stored bytes are copied before the replacement, and the copy asks what it asks for edits that are set aside. No new message, so no level |
+
+So the copy does take the new layout before its user is told, but only once the old one is on disk apart, and it drops that only after the file. If holding fails, the stored copy is left as it was.
+A new run that gives up its own saved edits now goes the same way, where it wrote a file even if the site had caught up meanwhile.
+
+- My first plan kept a `sync` unanswered until the question was. A server that knows of a missing one does not answer that question, so it would have held up syncs that end today.
+- A tab first noted every name that had ended, so as not to hold it again. But a copy that the cluster had all of can lose that later, under the same name. Only one whose file the user has is noted.
+- A click on a download says nothing of whether the file was saved, so the user says so.
+- A tab that keeps no layout has nothing stored, so it holds itself once it is stranded. Before that, for ten seconds, a reload loses what only its memory has, as a crash would.
+
+The simulator's desks do not hold, so only `copy/tests/transcripts/held.rs` and tests with real processes and browsers run this.

@@ -35,6 +35,14 @@ A copy has its authors' keeps until corrections come, and those come only from c
 | Read from the server's snapshot until the next request | A script that waits for a colleague's edit would wait for ever |
 | **The server gives the keeps, and reads go by them** | Chosen. They merge by version, so later edits show. The copy asks for a whole `sync` behind the script's back, and drops them when that ends |
 
+Edits at first went by the copy's own keeps, so a `move` by 1 took a shape that `get` had just given at 110 to 11, and a `freeze` held it at 10.
+
+| option | why not, or why |
+|---|---|
+| Merge the keeps for good | The heal corrects a slot only where settlement differs from the authors. A foreseen keep that turns out wrong would stay |
+| Author on a clone, and apply the edit | Exact, and each edit would cost a clone of the ship. Not built |
+| **Borrow the keeps for the edit, and give back each slot that it has not taken** | Chosen. The cost goes by the number of keeps. `authoring/tests/loans.rs` compares the result with the clone's |
+
 ## Telling the maker
 
 Comparing the release with the present layout would blame the site for all that colleagues did meanwhile. An interim of the release and the returning edits alone would be exact, and costs a replay of the whole cut for each release.

@@ -9,7 +9,7 @@ import { type TestContext, test } from "node:test";
 import { chromium } from "playwright-core";
 import { chromiumPath, FLAGS } from "./harness/chromium";
 import { Cluster, freePort, temporaryFolder } from "./harness/cluster";
-import { installed, keep } from "./harness/keeping";
+import { installed, keep, takeRescued } from "./harness/keeping";
 import { box, scenario } from "./harness/scenario";
 import { Tab } from "./harness/tab";
 import { becomes, eventually, PATIENCE_MS } from "./harness/wait";
@@ -272,7 +272,7 @@ scenario(
 );
 
 scenario(
-  "a kept layout that the cluster has gone back from costs only time",
+  "a kept layout that the cluster has gone back from is offered as a file until the user has it",
   { layout },
   async ({ ann, bob, cluster }) => {
     const goBack = await cluster.keepState();
@@ -285,6 +285,20 @@ scenario(
     await reload(ann);
     await ann.has({ "A.x": 450 });
     await ann.is("saved");
+    await ann.the("rescued").waitFor();
+    await reload(ann);
+    assert.match(await takeRescued(ann), /"shape":"A".*"x":500/);
+    await reload(ann);
+    await ann.sync();
+    assert.deepEqual(await ann.latest("rescued"), []);
+
+    const isHeld = () =>
+      ann.page.evaluate(async () => (await indexedDB.databases()).some((it) => it.name?.startsWith("held-")));
+    assert(await isHeld());
+    await ann.choose("sign-out");
+    await ann.the("secret").waitFor();
+    await becomes(isHeld, false);
+    await ann.page.close();
   },
 );
 
@@ -531,7 +545,7 @@ scenario(
 );
 
 scenario(
-  "a reload gives up saved edits that the cluster has lost",
+  "a reload gives up saved edits that the cluster has lost, and offers them as a file",
   { layout },
   async ({ ann, bob, cluster }) => {
     await bob.page.close();
@@ -545,6 +559,7 @@ scenario(
     await (await cluster.native(0)).digest();
     await ann.open(cluster.urlAt(0));
     await eventually(() => ann.is("saved"));
+    assert.match(await takeRescued(ann), /"shape":"A".*"x":500/);
     await ann.move("B", [50, 0]);
     await ann.sync();
   },

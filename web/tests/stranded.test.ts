@@ -2,18 +2,26 @@
 
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
+import type { Cluster } from "./harness/cluster";
+import { takeRescued } from "./harness/keeping";
 import { box, scenario } from "./harness/scenario";
 import { becomes } from "./harness/wait";
 
 const layout = [box("A", 450, 150), box("B", 700, 300)];
+
+/** Its author ends, or it would be stranded too, and write a file. */
+async function saveLost(cluster: Cluster): Promise<void> {
+  const native = await cluster.native(2);
+  await native.ask({ op: "create", ...box("Lost", 450, 400) }, "saved");
+  await native.close();
+}
 
 scenario(
   "stranded tabs say so, and their unsaved edits are saved or put on a branch",
   { layout },
   async ({ ann, bob, cluster }) => {
     const goBack = await cluster.keepState();
-    const native = await cluster.native(2);
-    await native.ask({ op: "create", ...box("Lost", 450, 400) }, "saved");
+    await saveLost(cluster);
     await ann.sync();
     await bob.sync();
     for (const tab of [ann, bob]) await tab.setOnline(false);
@@ -59,11 +67,28 @@ scenario(
 );
 
 scenario(
+  "a stranded tab that keeps no layout is reloaded by hand, and offers all that it showed",
+  { layout, people: 1 },
+  async ({ ann, cluster }) => {
+    const goBack = await cluster.keepState();
+    await saveLost(cluster);
+    await ann.sync();
+    await goBack();
+    await ann.is("stranded");
+    await becomes(() => ann.latest("held"), true);
+    await ann.page.reload();
+    await ann.opened();
+    await ann.has({ "Lost.x": null });
+    assert.match(await takeRescued(ann), /"shape":"Lost"/);
+  },
+);
+
+scenario(
   "a branch has the edits that are set aside, until they are sent",
   { layout },
   async ({ ann, bob, cluster }) => {
     const goBack = await cluster.keepState();
-    await (await cluster.native(2)).ask({ op: "create", ...box("Lost", 450, 400) }, "saved");
+    await saveLost(cluster);
     await ann.page.close();
     await bob.sync();
     await bob.setOnline(false);

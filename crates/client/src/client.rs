@@ -16,8 +16,8 @@ use futures_util::FutureExt;
 use loft_authoring::Restoration;
 use loft_branch::Branch;
 use loft_cluster::{ClusterFile, Node};
-use loft_copy::{Action, Applied, Config, Event, LocalCopy, Owner, Report, SleepClock, Store};
-use loft_layout::{Layout, Reason, Refusal, Request, Verdict, Writer, WrittenBy};
+use loft_copy::{Action, Applied, Config, Event, Held, LocalCopy, Owner, Report, SleepClock, Store};
+use loft_layout::{Correction, Layout, Reason, Refusal, Request, Verdict, Writer, WrittenBy};
 use loft_link::Connector;
 use loft_link::reqwest::{self, RequestBuilder, StatusCode};
 use loft_settlement::lost::{Key, Thing, namesakes};
@@ -27,6 +27,7 @@ use tokio::time::{Instant, Sleep};
 
 use crate::given::Given;
 use crate::handover::Handover;
+use crate::held::HeldCopies;
 use crate::journal::Journal;
 use crate::memos::Memos;
 use crate::nodes::Nodes;
@@ -120,7 +121,7 @@ pub struct Client {
     in_use: usize,
     opened_apart: Option<SystemTime>,
     saved_before_opening: Vec<Event>,
-    rescued: Option<PathBuf>,
+    held: Option<HeldCopies>,
 }
 
 impl Client {
@@ -137,9 +138,8 @@ impl Client {
             && client.copy.opened_ahead()
             && can_sites_sync(&client.connector, cluster, site).await
         {
-            let rescued = Some(client.rescue(options.dir.as_deref())?);
             client.close().await?;
-            client = Client { rescued, ..Self::open_live(cluster, site, &options, false).await? };
+            client = Self::open_live(cluster, site, &options, false).await?;
         }
         if let Some(name) = &options.branch {
             client.await_branch(name).await?;
@@ -164,6 +164,7 @@ impl Client {
         config.shelves = options.shelves;
         config.has_users_inbox = options.has_users_inbox;
         config.check_interval_us = options.check_interval.as_micros().try_into().unwrap_or(u64::MAX);
+        let mut held = None;
         let (folder, memos, copy) = match &options.dir {
             Some(dir) => {
                 let cluster = &crate::names::as_confirmed(dir, cluster).await?;
@@ -171,7 +172,12 @@ impl Client {
                 let (journal, restored) = heavy(|| Journal::open(dir, cluster)).await?;
                 let (stored, layout) = heavy(|| Stored::open(dir, owner)).await;
                 let memos = Memos::open(dir)?;
+                // One that starts afresh has just put all that is stored in a file.
+                let is_filed = options.handover.as_ref().is_some_and(|it| it.starts_afresh);
+                let ended = Vec::from_iter(layout.iter().filter(|_| is_filed).map(|it| it.name()));
                 let mut copy = LocalCopy::resume(config, restored, (owner, layout), 0);
+                let held = held.insert(HeldCopies::of(dir, owner));
+                copy.iter_mut().for_each(|copy| copy.hold(held.read(), ended.clone()));
                 copy.iter_mut().filter(|_| insists).for_each(|copy| copy.insist_on(memos.noted()));
                 (Some(Folder { journal, stored: Some(stored) }), Some(memos), copy)
             }
@@ -198,7 +204,7 @@ impl Client {
             in_use: 0,
             opened_apart: None,
             saved_before_opening: Vec::new(),
-            rescued: None,
+            held,
         };
         client.wait_until_ready(site, options.open_timeout).await?;
         if let Some((dir, memos)) = options.dir.as_ref().zip(client.memos.as_mut()) {
@@ -238,18 +244,22 @@ impl Client {
 
     /// Writes all that it shows to a new layout file, in a folder or else the current one.
     pub fn rescue(&self, dir: Option<&Path>) -> Result<PathBuf> {
-        let name = format!("stranded-{:012x}.jsonl", self.copy.writer().get());
-        let path = std::path::absolute(dir.unwrap_or(Path::new("")).join(name))?;
-        loft_durable::write_over(&path, |file| {
-            loft_formats::write_layout(self.layout(), std::io::BufWriter::new(file))
-        })
-        .with_context(|| format!("cannot write {}", path.display()))?;
-        Ok(path)
+        write_rescue(self.layout(), dir, &format!("{:012x}", self.copy.writer().get()))
     }
 
-    /// Where the folder's layout has been [put](Self::rescue), if that had edits which the cluster has lost.
-    pub fn rescued(&self) -> Option<&Path> {
-        self.rescued.as_deref()
+    /// The same for a held copy, whose [fate](Event::Fate) is that it has lost edits.
+    pub fn rescue_held(held: &Held, dir: Option<&Path>) -> Result<PathBuf> {
+        write_rescue(&held.layout().context("it is damaged")?, dir, held.name())
+    }
+
+    /// Whether the folder holds what an earlier run showed, and the [fate](Event::Fate) of that is not yet known.
+    pub fn is_holding(&self) -> bool {
+        self.copy.is_holding()
+    }
+
+    /// Takes a held copy out of the folder. Until then, every run hears of its fate.
+    pub fn drop_held(&self, held: &Held) {
+        self.held.iter().for_each(|it| it.remove(held));
     }
 
     /// An [`Event::Saved`] for each restored edit that a server had already. No other event tells of those.
@@ -283,6 +293,14 @@ impl Client {
         };
         self.memos.iter_mut().for_each(|memos| memos.note_edit(applied.ticket));
         Ok(applied)
+    }
+
+    /// Makes an edit as if the layout had some keeps which no ruling has given yet.
+    pub fn foreseeing<T>(&mut self, keeps: &[Correction], edit: impl FnOnce(&mut Self) -> T) -> T {
+        let loan = self.copy.shown_to_rehearse().borrow_keeps(keeps);
+        let outcome = edit(self);
+        self.copy.shown_to_rehearse().return_keeps(loan);
+        outcome
     }
 
     /// The values of some attributes, with `None` for what is missing. An id means what it would in an [`edit`](Self::edit).
@@ -730,6 +748,13 @@ impl Client {
     fn now_us(&self) -> u64 {
         self.epoch.elapsed().as_micros() as u64
     }
+}
+
+fn write_rescue(layout: &Layout, dir: Option<&Path>, name: &str) -> Result<PathBuf> {
+    let path = std::path::absolute(dir.unwrap_or(Path::new("")).join(format!("stranded-{name}.jsonl")))?;
+    loft_durable::write_over(&path, |file| loft_formats::write_layout(layout, std::io::BufWriter::new(file)))
+        .with_context(|| format!("cannot write {}", path.display()))?;
+    Ok(path)
 }
 
 async fn can_sites_sync(connector: &Connector, cluster: &ClusterFile, site: &str) -> bool {

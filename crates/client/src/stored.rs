@@ -14,6 +14,7 @@ use loft_copy::{Keep, Owner, StoredCopy};
 use loft_durable::Replacement;
 use loft_wire::revocation::erases_copy;
 
+use crate::held::HeldCopies;
 use crate::image::Images;
 use crate::journal::{Journal, layout_in};
 
@@ -23,6 +24,7 @@ const SNAPSHOT_TO_FEED: usize = 32;
 
 pub(crate) struct Stored {
     files: Files,
+    held: HeldCopies,
     last_number: u64,
     /// The last file, if this run is adding to it.
     open: Option<File>,
@@ -65,7 +67,7 @@ impl Stored {
         _ = Replacement::remove_abandoned(&files.dir);
         let last_number = files.numbers().last().copied().unwrap_or(0);
         let copy = files.read(last_number);
-        (Self { files, last_number, open: None, folding: None }, copy)
+        (Self { files, held: HeldCopies::of(folder, owner), last_number, open: None, folding: None }, copy)
     }
 
     /// Makes a change. It gives `None` once nothing is stored any more.
@@ -80,7 +82,16 @@ impl Stored {
             }
             Keep::Flush => self.open.iter().try_for_each(File::sync_data),
             Keep::Fold => self.fold(),
-            Keep::Erase => return self.erase("the cluster no longer allows that"),
+            Keep::Erase => {
+                self.held.erase();
+                return self.erase("the cluster no longer allows that");
+            }
+            Keep::Hold(held) => {
+                let dir = self.files.dir.display();
+                let warn =
+                    |error: &_| tracing::warn!("{dir} stays as it is, since it cannot be held: {error}");
+                return self.held.add(&held).inspect_err(warn).ok().map(|()| self);
+            }
         };
         match outcome {
             Ok(()) => Some(self),

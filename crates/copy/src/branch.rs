@@ -76,7 +76,8 @@ impl LocalCopy {
         self.branch().map_or(&self.layout, View::layout)
     }
 
-    pub(crate) fn shown_to_rehearse(&mut self) -> &mut Layout {
+    /// The same, for changes that are taken back before the copy next advances.
+    pub fn shown_to_rehearse(&mut self) -> &mut Layout {
         self.on_branch.as_mut().map_or(&mut self.layout, |it| it.view.layout_to_rehearse())
     }
 

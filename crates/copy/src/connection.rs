@@ -47,6 +47,8 @@ pub(crate) struct Dialogue {
     pub(crate) writers: Vec<(Writer, Last)>,
     /// Whether it has asked for the sync that [parting](crate::twins) waits for.
     pub(crate) has_asked_to_part: bool,
+    /// The name of the held copy that the node has been asked about.
+    pub(crate) asked_about: Option<String>,
     /// The stored copy stands for a snapshot, just after the welcome.
     pub(crate) loads_stored: bool,
     /// This copy's digest at a mark, until the server's arrives.

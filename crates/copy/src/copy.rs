@@ -83,6 +83,7 @@ pub struct LocalCopy {
     pub(crate) check_us: u64,
     pub(crate) keeper: Option<Keeper>,
     pub(crate) may_keep: bool,
+    pub(crate) holding: crate::stored::Holding,
     pub(crate) date_us: u64,
     pub(crate) events: VecDeque<Event>,
     /// Empty between calls; kept for its allocation.
@@ -151,6 +152,7 @@ impl LocalCopy {
             check_us: now_us,
             keeper: None,
             may_keep: true,
+            holding: Default::default(),
             date_us: 0,
             events: VecDeque::new(),
             messages: Vec::new(),

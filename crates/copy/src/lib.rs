@@ -64,6 +64,6 @@ pub use dialer::Dialer;
 pub use loft_record::{Matter, Report, Side};
 pub use mishaps::{Renaming, ToldId};
 pub use output::{Action, Applied, Event, Link, Record, STRANDED, Store, set_aside_message};
-pub use stored::{Folded, Keep, Owner, StoredCopy};
+pub use stored::{Folded, Held, Keep, Owner, StoredCopy};
 pub use telling::Memo;
 pub use uplink::Uplink;

@@ -7,7 +7,7 @@ use loft_settlement::lost::Key;
 use loft_wire::Vector;
 use serde::{Deserialize, Serialize};
 
-use crate::{Keep, Memo};
+use crate::{Held, Keep, Memo};
 
 /// Names one connection. A copy has up to three at a time, and ignores input from those that it has closed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -218,6 +218,13 @@ pub enum Event {
     Stranded,
     /// A large import has come to show, or has been given up.
     ImportJudged,
+    /// Every site has been heard from, so the fate of a [held](crate::LocalCopy::hold) copy is known.
+    Fate {
+        /// It may be dropped, but if it has lost edits, only once the user has its layout in a file.
+        held: Box<Held>,
+        /// Whether the cluster has lost some of its edits.
+        is_lost: bool,
+    },
 }
 
 /// What to tell a person after [`Event::Stranded`].

@@ -111,6 +111,7 @@ impl LocalCopy {
                 let covered =
                     self.offered().and(self.state.stored()).map(|it| it.stored.end()).unwrap_or_default();
                 if self.insisted_on().is_empty() {
+                    self.hold_stored(&vector);
                     self.state.drop_stored();
                 }
                 let layout = Layout::load(&snapshot).map_err(|error| format!("bad snapshot: {error}"))?;
@@ -145,6 +146,10 @@ impl LocalCopy {
                 self.own.hear(Writer::from_random(writer), last.seq, last.time_us);
             }
             (message, Some(reload)) => reload.deferred.push(message),
+            (message @ ToCopy::Synced { .. }, None) => {
+                self.act(now_us, message)?;
+                self.ask_about_held();
+            }
             (message, None) => self.act(now_us, message)?,
         }
         Ok(())
@@ -187,6 +192,7 @@ impl LocalCopy {
             ToCopy::Has(has_all) if !self.outbox.aside().is_empty() => {
                 return Err(self.take_up_aside(has_all));
             }
+            ToCopy::Has(has_all) => self.hear_of_held(has_all),
             ToCopy::Synced { id, .. } if self.syncs.answer(id) => {
                 self.set_cut_off(false);
                 self.telling.synced = Some(id);
@@ -318,6 +324,7 @@ impl LocalCopy {
         }
         let writers = self.connection().own.writers.clone();
         reload.iter().try_for_each(|it| self.check_deposits_in(&it.layout, &writers))?;
+        reload.iter().filter(|it| it.source.snapshot.is_some()).for_each(|it| self.hold_stored(&it.vector));
         reload.iter_mut().for_each(|reload| self.keep_loaded(now_us, reload));
         (self.needs, self.receipts.awaited) = Default::default();
         match reload {

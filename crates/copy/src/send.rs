@@ -81,6 +81,7 @@ impl LocalCopy {
 
     /// The last part of [`advance`](Self::advance) alone: own edits go out, and what has arrived stays queued.
     pub fn send(&mut self, now_us: u64) {
+        self.sync_for_held();
         let Some(connection) = &mut self.connection else { return };
         if connection.phase != Phase::Live {
             return;

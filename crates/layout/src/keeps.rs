@@ -7,7 +7,7 @@ use loft_solver::{Attr, Con, Keep, Rank};
 use serde::{Deserialize, Serialize};
 
 use crate::unwritten::FIRST_WRITTEN;
-use crate::{CarriedKeep, Layout, Priority, Ref, Value, WrittenBy, takes_back};
+use crate::{CarriedKeep, Correction, Layout, Priority, Ref, Value, WrittenBy, takes_back};
 
 /// The contents of a keep slot, apart from any one copy.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,7 +23,40 @@ pub fn stands_for_write(rank: Rank) -> bool {
     takes_back(rank.wish) && rank.lift < rank.wish.with_part(0) && !rank.lift.writer().is_reserved()
 }
 
+/// Keeps that a layout has [for a moment](Layout::borrow_keeps), each with the slot that it displaced.
+#[must_use]
+pub struct Loan(Vec<(Correction, Option<Slot>)>);
+
 impl Layout {
+    /// Takes and solves some corrections that no ruling has given yet, so that an edit can start from them. Unlike
+    /// [`foreseeing`](Self::foreseeing), its cost does not grow with the layout.
+    pub fn borrow_keeps(&mut self, corrections: &[Correction]) -> Loan {
+        let mut loan = Vec::new();
+        for correction in corrections {
+            if self.would_take(correction)
+                && let Some(attr) = self.attr_for_slot(correction.shape, &correction.field)
+            {
+                loan.push((correction.clone(), self.slot(attr)));
+                self.merge_slot(attr, &correction.slot);
+            }
+        }
+        self.solve();
+        Loan(loan)
+    }
+
+    /// Leaves it solved, and as it would be if it had only applied the edits that were made meanwhile.
+    pub fn return_keeps(&mut self, loan: Loan) {
+        for (Correction { shape, field, slot }, displaced) in loan.0.into_iter().rev() {
+            if let Some(attr) = self.raw().attr_of(shape, &field)
+                && self.slot_version(attr) == Some(slot.version)
+            {
+                self.set_slot(attr, displaced.as_ref());
+                self.drop_unheld(&[attr]);
+            }
+        }
+        self.solve();
+    }
+
     #[inline]
     pub(crate) fn slot_version(&self, attr: Attr) -> Option<Priority> {
         self.slot_versions.get(&self.solver.cell(attr)?).copied()

@@ -90,6 +90,7 @@ pub use freezes::{Breach, Damage, Freeze, FreezeView, MAX_NOTE_BYTES, Sign, Thaw
 pub use gesture::{FIRST_OP_TAKING_BACK, Gesture, Role, takes_back};
 pub use grounds::Made;
 pub use intent::{Intent, Outset};
+pub use keeps::Loan;
 pub use load::{ImportStep, Load};
 pub use loft_solver::{
     Attr, BLOCK_SLOTS, Changes, Hold, Holds, MAX_LENGTH, MAX_TEXT_BYTES, Mover, Priority, Tuning, format_mm,

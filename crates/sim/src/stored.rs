@@ -49,6 +49,7 @@ impl World<'_> {
                 vec![shelf.read().and_then(StoredCopy::fold).expect("a running copy's store loads").entries]
             }
             Keep::Erase => Vec::new(),
+            Keep::Hold(_) => unreachable!("no desk asks its copy to hold"),
         };
         shelf.flushed = pieces.len();
         shelf.older = std::mem::replace(&mut shelf.pieces, pieces);

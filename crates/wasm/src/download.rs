@@ -2,6 +2,7 @@
 
 use std::io::{self, BufWriter, Write};
 
+use loft_copy::Held;
 use wasm_bindgen::prelude::*;
 
 use crate::{Host, Session};
@@ -31,9 +32,14 @@ impl Write for Sink {
 
 #[wasm_bindgen]
 impl Session {
-    /// Writes this copy as a layout file, unsaved edits included.
+    /// Writes a held copy or else this one as a layout file, unsaved edits included.
     #[wasm_bindgen(js_name = writeLayout)]
-    pub fn write_layout(&self, pieces: Sink) -> Result<(), JsError> {
-        Ok(loft_formats::write_layout(self.copy.layout(), BufWriter::with_capacity(PIECE_BYTES, pieces))?)
+    pub fn write_layout(&self, pieces: Sink, held: Option<Vec<u8>>) -> Result<(), JsError> {
+        let load = |held: Vec<u8>| Held::decode(&held)?.layout();
+        let held = held.map(|it| load(it).ok_or_else(|| JsError::new("the copy is damaged"))).transpose()?;
+        Ok(loft_formats::write_layout(
+            held.as_ref().unwrap_or(self.copy.layout()),
+            BufWriter::with_capacity(PIECE_BYTES, pieces),
+        )?)
     }
 }

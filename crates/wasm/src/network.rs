@@ -1,6 +1,6 @@
 //! Driving the copy: frames and time in, actions and events out.
 
-use loft_copy::{Action, Event, Keep, Link, Memo, Store};
+use loft_copy::{Action, Event, Held, Keep, Link, Memo, Store};
 use loft_layout::Belated;
 use serde_json::{Value as Json, json};
 use wasm_bindgen::prelude::*;
@@ -19,6 +19,14 @@ pub struct Task {
     pub server: usize,
     /// The frame to send, or the entry to store. Empty if the journal is to be replaced with nothing.
     pub bytes: Vec<u8>,
+    /// That of the copy to hold.
+    pub name: String,
+}
+
+impl Task {
+    pub(crate) fn hold(held: &Held) -> Self {
+        Self { kind: "keep-hold".into(), bytes: held.encode(), name: held.name().into(), ..Self::default() }
+    }
 }
 
 #[wasm_bindgen]
@@ -99,8 +107,12 @@ impl Session {
     /// The next thing for the page to do.
     #[wasm_bindgen(js_name = nextTask)]
     pub fn next_task(&mut self) -> Option<Task> {
-        let task =
-            |kind: &str, link: Link, bytes| Task { kind: kind.into(), link: link.0 as f64, server: 0, bytes };
+        let task = |kind: &str, link: Link, bytes| Task {
+            kind: kind.into(),
+            link: link.0 as f64,
+            bytes,
+            ..Task::default()
+        };
         Some(match self.copy.copy.poll_action()? {
             Action::Connect { link, server, hello } => Task { server, ..task("connect", link, hello.into()) },
             Action::Send { link, frame } => task("send", link, frame.into()),
@@ -110,6 +122,7 @@ impl Session {
             Action::Keep(Keep::Flush) => task("keep-flush", Link(0), Vec::new()),
             Action::Keep(Keep::Fold) => task("keep-fold", Link(0), Vec::new()),
             Action::Keep(Keep::Erase) => task("keep-erase", Link(0), Vec::new()),
+            Action::Keep(Keep::Hold(held)) => Task::hold(&held),
             Action::Store(Store::Append(records)) => task("append", Link(0), journal::encode(&records)),
             Action::Store(Store::Replace(records)) if records.is_empty() => {
                 task("replace", Link(0), Vec::new())
@@ -169,6 +182,7 @@ impl Session {
                 json!({"type": "apart", "storedMs": stored_us / 1000, "isAhead": self.copy.copy.opened_ahead()})
             }
             Event::Stranded => json!({"type": "stranded"}),
+            Event::Fate { held, is_lost } => json!({"type": "fate", "name": held.name(), "isLost": is_lost}),
             Event::Outdated => json!({"type": "outdated"}),
             Event::Nodes(list) => {
                 json!({"type": "nodes", "list": {"version": list.version, "ways": list.ways_in(&self.site)}})

@@ -2,11 +2,12 @@
 
 use std::sync::Mutex;
 
-use loft_copy::{Memo, Owner, StoredCopy};
+use loft_copy::{Held, Memo, Owner, StoredCopy};
 use loft_layout::Layout;
 use wasm_bindgen::prelude::*;
 
 use crate::Session;
+use crate::network::Task;
 
 /// A layout, and the hash of its snapshot. It reaches a later instance in an image of the whole memory.
 static BUILT: Mutex<Option<(blake3::Hash, Layout)>> = Mutex::new(None);
@@ -62,6 +63,25 @@ impl Pieces {
     }
 }
 
+/// What a browser holds for earlier tabs.
+#[wasm_bindgen]
+#[derive(Default)]
+pub struct HeldCopies(Vec<Held>);
+
+#[wasm_bindgen]
+impl HeldCopies {
+    /// None yet.
+    #[wasm_bindgen(constructor)]
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Takes in one, unless it cannot be read.
+    pub fn add(&mut self, held: &[u8]) {
+        self.0.extend(Held::decode(held));
+    }
+}
+
 /// Gives a stored copy the image's layout, and says whether that is the right one.
 pub(crate) fn with_image(stored: Option<StoredCopy>) -> (Option<StoredCopy>, bool) {
     match (stored, BUILT.lock().expect("there is one thread").take()) {
@@ -83,6 +103,18 @@ impl Session {
     #[wasm_bindgen(js_name = insistOn)]
     pub fn insist_on(&mut self, memos: Vec<String>) {
         self.copy.copy.insist_on(&read_memos(&memos));
+    }
+
+    /// Has it hold what it would drop of the stored copy, unless that has one of these names. Call it first.
+    pub fn hold(&mut self, held: HeldCopies, ended: Vec<String>) {
+        self.copy.copy.hold(held.0, ended);
+        self.copy.copy.hold_sides();
+    }
+
+    /// The task of holding all that it shows, unless that is forbidden.
+    #[wasm_bindgen(js_name = asHeld)]
+    pub fn as_held(&self) -> Option<Task> {
+        self.copy.copy.as_held().as_ref().map(Task::hold)
     }
 
     /// Has the layout stored from now on, for the owner of some pieces. Without any, it is erased.

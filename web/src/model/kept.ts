@@ -8,12 +8,18 @@ export const PIECES = "pieces";
 export const NOTES = "notes";
 
 export const KEPT_PREFIX = "kept-by-";
+export const HELD_PREFIX = "held-by-";
 
 /** Whose stored copy it is. */
 export type Owner = { cluster: string; layout: string; user: number; secret: string };
 
 export function keptName({ cluster, layout, user }: Omit<Owner, "secret">): string {
   return `${KEPT_PREFIX}loft/${cluster}/${layout}/${user}`;
+}
+
+/** Held copies have a database of their own, which needs no choice, and outlasts a failure of the other. */
+export function heldName(owner: Omit<Owner, "secret">): string {
+  return keptName(owner).replace(KEPT_PREFIX, HELD_PREFIX);
 }
 
 /** The connection closes by itself when the database is to be erased. Without `create`, it fails if that has been. */

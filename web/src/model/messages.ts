@@ -134,6 +134,10 @@ export type News = {
   memo: string;
   /** The kept layout was opened since a node lacks some of this browser’s saved edits. */
   ahead: null;
+  /** Whether all that this stranded tab shows is held for a later one. */
+  held: boolean;
+  /** The names of the held copies that have edits which the cluster has lost. */
+  rescued: string[];
   branches: Branches;
   /** How often the tab has gone to a branch, or left one. */
   moves: number;
@@ -167,8 +171,10 @@ export type Requests = {
   report(): void;
   /** Answers once every edit is saved, or stored in this browser. */
   kept(): Promise<void>;
-  /** This copy, unsaved edits included. */
-  layoutFile(): Blob;
+  /** A held copy or else this one, unsaved edits included. */
+  layoutFile(held?: string): Blob;
+  /** Drops a held copy, or else what is held of this one, since the user has it in a file. */
+  endHeld(held?: string): Promise<void>;
   showColleagues(outlines: Outline[]): void;
 
   pointer(phase: "down" | "move" | "up" | "double" | "leave", pointer: Pointer): void;

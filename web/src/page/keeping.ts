@@ -6,7 +6,7 @@
  */
 
 import { committed, result } from "../model/database";
-import { KEPT_PREFIX, NOTES, openKept } from "../model/kept";
+import { HELD_PREFIX, KEPT_PREFIX, NOTES, openKept } from "../model/kept";
 
 const ITEMS = "items";
 
@@ -24,9 +24,9 @@ function setChoice(name: string, isChosen: boolean): string {
   return item;
 }
 
-async function databases(): Promise<string[]> {
+async function databases(prefix = KEPT_PREFIX): Promise<string[]> {
   const all = await indexedDB.databases().catch(() => []);
-  return all.map(({ name = "" }) => name).filter((name) => name.startsWith(KEPT_PREFIX));
+  return all.map(({ name = "" }) => name).filter((name) => name.startsWith(prefix));
 }
 
 /** Reads a note from a database, or first writes it. One that cannot be had counts as missing. */
@@ -71,13 +71,14 @@ async function eraseImages(): Promise<void> {
   }
 }
 
-/** Ends the choice for some names, and erases all that is not chosen. */
+/** Ends the choice for some names, and erases all that is not chosen. `goes` is asked about the databases of held copies too. */
 export async function erase(goes: (name: string) => boolean): Promise<void> {
   for (const name of Object.keys(localStorage)) {
     if (name.startsWith(KEPT_PREFIX) && isChosen(name) && goes(name)) setChoice(name, false);
   }
   const unchosen = (await databases()).filter((name) => !isChosen(name));
-  await Promise.allSettled(unchosen.map((name) => result(indexedDB.deleteDatabase(name))));
+  const held = (await databases(HELD_PREFIX)).filter(goes);
+  await Promise.allSettled([...unchosen, ...held].map((name) => result(indexedDB.deleteDatabase(name))));
   await eraseImages().catch(() => {});
 }
 

@@ -53,6 +53,7 @@ import { problemCard } from "./panels/problem";
 import { problemCount, problemList } from "./panels/problem-list";
 import { listenToPrompts } from "./panels/prompt";
 import { fetchRelease, releaseBar } from "./panels/releases";
+import { offerRescued } from "./panels/rescued";
 import { review, reviewCard } from "./panels/review";
 import { status } from "./panels/status";
 import { toast, toasts } from "./panels/toasts";
@@ -186,6 +187,7 @@ async function open(): Promise<void> {
   );
   watchSignIn(nodes);
   followUpgrades();
+  offerRescued();
   guardAgainstEviction();
   await started;
   watchTheme(() => send("setTheme", canvasTheme()));

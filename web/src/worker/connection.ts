@@ -18,6 +18,7 @@ export type CopyEvent =
   | { type: "memo"; memo: string }
   | { type: "freeze" | "survivor" | "belated" | "aside"; text: string }
   | { type: "apart"; storedMs: number; isAhead: boolean }
+  | { type: "fate"; name: string; isLost: boolean }
   | { type: "synced"; id: number }
   | { type: "connected"; server: number }
   | { type: "disconnected"; cause: string; permanent: boolean }
@@ -160,10 +161,11 @@ export class Connection {
     }
   }
 
-  private carryOut({ kind, link, server, bytes }: Task): void {
+  private carryOut({ kind, link, server, bytes, name }: Task): void {
     this.keeping.carryOut(kind, bytes, this.wasSaving);
     if (kind === "connect") this.connect(link, server, bytes);
     else if (kind === "send") this.sockets.get(link)?.send(bytes);
+    else if (kind === "keep-hold") this.keeping.hold(name, bytes);
     else if (kind === "close") this.close(link);
     else if (kind === "append" || kind === "replace") void this.keep(bytes, kind === "replace");
   }
@@ -220,6 +222,9 @@ export class Connection {
   private note(event: CopyEvent): void {
     if (event.type === "ready") {
       this.ready = true;
+      this.keeping.holding.offer();
+    } else if (event.type === "fate") {
+      this.keeping.holding.hearFate(event.name, event.isLost);
     } else if (event.type === "unshelved") {
       this.hasUnshelved = true;
     } else if (event.type === "nodes") {
@@ -230,8 +235,10 @@ export class Connection {
       this.outdated = true;
     } else if (event.type === "stranded") {
       this.stranded = true;
+      void this.keeping.holding.holdOwn(this.session);
     } else if (event.type === "connected") {
       [this.server, this.refused, this.stranded, this.cause] = [event.server, false, false, ""];
+      this.keeping.holding.releaseOwn();
     } else if (event.type === "disconnected") {
       if (this.server !== null) this.lostAt = performance.now();
       this.server = null;

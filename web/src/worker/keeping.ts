@@ -2,6 +2,7 @@
 
 import type { Session, Task } from "loft-wasm";
 import type { Owner } from "../model/kept";
+import type { Holding } from "./holding";
 import { gather, Kept } from "./kept";
 import { tell } from "./page";
 
@@ -13,6 +14,7 @@ export class Keeping {
     private readonly session: Session,
     private readonly owner: Owner,
     private kept: Kept | null,
+    readonly holding: Holding,
   ) {
     this.watch();
   }
@@ -31,6 +33,16 @@ export class Keeping {
     if (isChosen) this.kept ??= new Kept(this.owner, false);
     this.watch();
     this.session.keep(isChosen ? gather(this.owner, []) : undefined);
+  }
+
+  /** The stored copy is replaced only once this is on disk. */
+  hold(name: string, bytes: Uint8Array): void {
+    const holding = this.holding.add(name, bytes);
+    this.kept?.changeOnlyAfter(holding);
+    holding.catch((error) => {
+      const text = `This browser keeps an older layout, which may have lost edits, and cannot store a newer one (${error}).`;
+      tell("notice", { key: "kept", tone: "warning", text });
+    });
   }
 
   /** Takes each of the copy's tasks. `hasEdited` says that a write may hold own edits. */

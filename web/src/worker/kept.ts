@@ -42,6 +42,7 @@ export class Kept {
   private readonly database: Promise<IDBDatabase>;
   private chores: Promise<unknown> = Promise.resolve();
   private readonly waiting = new Set<Chore["kind"]>();
+  private isStopped = false;
   private keyAtDial: IDBValidKey = 0;
 
   constructor(
@@ -61,6 +62,11 @@ export class Kept {
   /** It too. */
   async restoreImage(memory: WebAssembly.Memory): Promise<void> {
     await this.database.then((database) => restoreImage(database, memory)).catch(() => {});
+  }
+
+  /** If that fails, it makes no more changes. */
+  changeOnlyAfter(first: Promise<void>): void {
+    this.written = this.written.then(() => first).catch(() => (this.isStopped = true));
   }
 
   noteDial(): void {
@@ -107,6 +113,8 @@ export class Kept {
   }
 
   private inTurn(step: (database: IDBDatabase) => unknown): void {
-    this.written = this.written.then(() => this.database.then(step)).catch((error) => this.onFailure(error));
+    this.written = this.written
+      .then(() => this.isStopped || this.database.then(step))
+      .catch((error) => this.onFailure(error));
   }
 }

@@ -17,6 +17,10 @@ declare module "loft-wasm" {
     sidesBeside(piece: Uint8Array): Uint8Array | undefined;
   }
 
+  export class HeldCopies {
+    add(held: Uint8Array): void;
+  }
+
   export class Task {
     kind:
       | "connect"
@@ -24,10 +28,11 @@ declare module "loft-wasm" {
       | "close"
       | "append"
       | "replace"
-      | `keep-${"append" | "replace" | "flush" | "fold" | "erase"}`;
+      | `keep-${"append" | "replace" | "flush" | "fold" | "erase" | "hold"}`;
     link: number;
     server: number;
     bytes: Uint8Array<ArrayBuffer>;
+    name: string;
     free(): void;
   }
 
@@ -47,7 +52,7 @@ declare module "loft-wasm" {
     touch(now: number): void;
     askedAfter(moves?: number): void;
     branch(now: number, errand: string): string | undefined;
-    writeLayout(pieces: { add(piece: Uint8Array<ArrayBuffer>): void }): void;
+    writeLayout(pieces: { add(piece: Uint8Array<ArrayBuffer>): void }, held?: Uint8Array): void;
     showRelease(snapshot: Uint8Array): void;
     lacks(journal: Journal): number;
     digest(): string;
@@ -55,6 +60,8 @@ declare module "loft-wasm" {
     counts(): Uint32Array;
     writer(): string;
 
+    hold(held: HeldCopies, ended: string[]): void;
+    asHeld(): Task | undefined;
     insistOn(memos: string[]): void;
     recall(memos: string[]): void;
     dismiss(now: number, entries?: string[]): void;

@@ -13,6 +13,7 @@ import { Commenting } from "./gestures/commenting";
 import { Idle } from "./gestures/idle";
 import { Piping } from "./gestures/piping";
 import { Placing } from "./gestures/placing";
+import { Holding } from "./holding";
 import { Keeping } from "./keeping";
 import { gather, Kept } from "./kept";
 import { announce } from "./notices";
@@ -53,6 +54,8 @@ async function openStore(setup: Start, journal: Promise<Journal>): Promise<Store
 async function start(setup: Start): Promise<void> {
   const kept = setup.isKept ? new Kept(setup) : null;
   const reading = kept?.read();
+  const holding = new Holding(setup);
+  const readingHeld = setup.release ? null : holding.read();
   const journal = wasm.then(async ({ memory }) => {
     const start = performance.now();
     await kept?.restoreImage(memory);
@@ -62,7 +65,7 @@ async function start(setup: Start): Promise<void> {
   const store = setup.readOnly && !setup.canComment ? null : await openStore(setup, journal);
   const readWithheld = await openWithheld(setup);
   const withheld = (await readWithheld?.().catch(() => null)) ?? [];
-  const [{ memory }] = await Promise.all([wasm, journal]);
+  const [{ memory }] = await Promise.all([wasm, journal, readingHeld]);
   const [seed] = crypto.getRandomValues(new BigUint64Array(1));
   const relays = setup.nodes.filter(({ role }) => role === "relay").length;
   const far = setup.nodes.filter(({ site }) => site !== setup.nodes[0].site).length;
@@ -70,13 +73,14 @@ async function start(setup: Start): Promise<void> {
   const ways = Uint32Array.of(relays, nodes.length - relays - far, far);
   const pieces = reading && gather(setup, await reading);
   const session = new Session(layout, secret, ways, seed, await journal, pieces, performance.now());
+  holding.resume(session);
   if (setup.memos) session.insistOn(setup.memos);
   else if (kept) kept.isGivenUp = true;
   session.site = nodes[0].site;
   askedAfter = (moves) => session.askedAfter(moves);
 
   const stage = new Stage(session, setup.readOnly);
-  const connection = new Connection(session, setup, store, new Keeping(session, setup, kept));
+  const connection = new Connection(session, setup, store, new Keeping(session, setup, kept, holding));
   const surface = (canvas: OffscreenCanvas) => canvas.getContext("2d", { alpha: false }) as Context;
   const minimap = new Minimap(stage, surface(setup.minimap), new Raster(session, memory, SURFACES.minimap));
   const raster = new Raster(session, memory, SURFACES.backdrop);

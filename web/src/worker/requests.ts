@@ -122,9 +122,11 @@ export function requests({ stage, frames, connection, minimap, memory }: Parts):
     }),
     report: () => connection.advance(),
     kept: () => connection.kept(),
-    layoutFile() {
+    endHeld: (held) => connection.keeping.holding.end(held),
+    layoutFile(held) {
       const pieces: Blob[] = [];
-      stage.session.writeLayout({ add: (piece) => pieces.push(new Blob([piece])) });
+      const bytes = held === undefined ? undefined : connection.keeping.holding.bytesOf(held);
+      stage.session.writeLayout({ add: (piece) => pieces.push(new Blob([piece])) }, bytes);
       return new Blob(pieces);
     },
     showColleagues(outlines) {

@@ -69,6 +69,11 @@ impl Owner {
         Self(blake3::derive_key(FORMAT, &names.expect("a vector takes any bytes")))
     }
 
+    /// Twelve hexadecimal digits that tell it from others.
+    pub fn name(&self) -> String {
+        blake3::hash(&self.0).to_hex()[..12].into()
+    }
+
     fn header(&self, body: &[u8]) -> [u8; HEADER_BYTES] {
         let mut header = [0; HEADER_BYTES];
         header[..LENGTH_BYTES].copy_from_slice(&(body.len() as u64).to_le_bytes());

@@ -6,7 +6,8 @@
 //! | at the start | the copy |
 //! |---|---|
 //! | a node serves, and has all that is stored | takes only the feed since, and is checked at the next digest |
-//! | a node lacks some of it, or its feed does not go back that far | takes a snapshot |
+//! | a node's feed does not go back that far | takes a snapshot |
+//! | a node lacks some of it | [holds](held) it, and takes a snapshot |
 //! | a node lacks saved edits that the copy [insists on](crate::LocalCopy::insist_on) | opens apart |
 //! | no node serves | opens **apart**: from what is stored, with the journal's edits on top |
 //!
@@ -19,6 +20,7 @@
 
 mod ahead;
 mod entry;
+mod held;
 mod keeper;
 mod opening;
 mod replay;
@@ -28,6 +30,8 @@ mod sides;
 use bytes::Bytes;
 
 pub use self::entry::Owner;
+pub use self::held::Held;
+pub(crate) use self::held::Holding;
 pub(crate) use self::keeper::{Keeper, Source};
 pub(crate) use self::opening::Opening;
 pub use self::replay::{Folded, StoredCopy};
@@ -44,6 +48,8 @@ pub enum Keep {
     Flush,
     /// Put its [fold](StoredCopy::fold) in the place of all that is there now. Nothing need wait for that.
     Fold,
-    /// Remove all of it. The copy stores no more.
+    /// Remove all of it, and all that is held. The copy stores no more.
     Erase,
+    /// Keep this beside it, until its [fate](crate::Event::Fate) is known. If that fails, make no later change.
+    Hold(Box<Held>),
 }

@@ -1,7 +1,7 @@
 //! Opening from a stored copy: as a cache while some node serves, and apart once none does.
 
 use bytes::Bytes;
-use loft_layout::{DecodeError, Edit, Trace, Writer};
+use loft_layout::{DecodeError, Writer};
 use loft_wire::{LACKS_EDITS, Vector};
 
 use super::{Keeper, Owner, StoredCopy};
@@ -116,11 +116,7 @@ impl LocalCopy {
         let Ok(mut reload) = self.load_stored() else { return };
         let opening = self.state.drop_stored().expect("it has just been loaded");
         let (beyond, stored) = (opening.beyond(), opening.stored);
-        for edit in stored.acknowledged().flat_map(|bytes| Edit::decode(bytes)) {
-            if !matches!(reload.layout.trace(&edit), Trace::Found | Trace::Displaced) {
-                reload.layout.apply(&edit);
-            }
-        }
+        super::held::show_own(&mut reload.layout, stored.acknowledged());
         let needs = self.trial.waived.take().unwrap_or_else(|| std::mem::take(&mut self.needs));
         if beyond > 0 {
             self.set_first_aside(needs, beyond);

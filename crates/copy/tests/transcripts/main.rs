@@ -5,6 +5,7 @@ mod branches;
 mod clocks;
 mod deposits;
 mod failover;
+mod held;
 mod journal;
 mod losses;
 mod patches;

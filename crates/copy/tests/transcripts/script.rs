@@ -22,6 +22,9 @@ pub struct Script {
     pub memos: Vec<Memo>,
     /// Whether a run that resumes insists on their edits, and a snapshot leaves the sides that it lacks, as in a browser.
     pub insists: bool,
+    /// Whether a run that resumes holds what it would drop.
+    pub holds: bool,
+    pub held: Vec<loft_copy::Held>,
     /// The latest notice.
     pub report: Option<Report>,
     pub vector: Vector,
@@ -60,6 +63,8 @@ impl Script {
             saved: Layout::new(),
             memos: Vec::new(),
             insists: false,
+            holds: false,
+            held: Vec::new(),
             report: None,
             settlement: Settlement::default(),
             vector: Vector::default(),
@@ -113,6 +118,10 @@ impl Script {
         let owner = Owner::new(cluster, "main", "secret");
         let stored = StoredCopy::read(owner, &self.pieces);
         self.copy = LocalCopy::resume(config, self.journal.clone(), (owner, stored), self.now_us).unwrap();
+        if self.holds {
+            self.copy.hold(self.held.clone(), Vec::new());
+            self.copy.hold_sides();
+        }
         if self.insists {
             self.copy.insist_on(&self.memos);
         }
@@ -421,6 +430,7 @@ impl Script {
                     Keep::Append(entries) => self.pieces.push(entries),
                     Keep::Replace(entries) => self.replace_stored(entries),
                     Keep::Erase => self.pieces.clear(),
+                    Keep::Hold(held) => self.held.push(*held),
                     Keep::Flush | Keep::Fold => {}
                 }
                 return None;
@@ -509,6 +519,7 @@ fn describe(event: Event) -> Option<String> {
         Event::Outdated => "outdated".into(),
         Event::Breach { .. } => "breach".into(),
         Event::Shelved { outcome, .. } => format!("shelved {outcome:?}"),
+        Event::Fate { is_lost, .. } => format!("held, and lost: {is_lost}"),
         Event::ImportJudged => return None,
     })
 }

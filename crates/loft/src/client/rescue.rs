@@ -9,7 +9,7 @@ use loft_client::{Client, Event};
 use loft_formats::{ObjectWriter, event};
 
 const MESSAGE: &str = "the cluster has lost edits that this copy showed. All that it showed is in a file, which may be \
-    the last to have them. The copy now takes the cluster's layout";
+    the last to have them. The copy goes on with the cluster's layout";
 
 pub struct Rescue {
     pub dir: Option<PathBuf>,

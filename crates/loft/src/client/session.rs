@@ -32,6 +32,8 @@ use crate::waiting::Without;
 const LOOK_INTERVAL: Duration = Duration::from_millis(5);
 /// It asks again if the copy has not reached the answer by then, since a stream in that may have been sealed.
 const GOAL_PATIENCE: Duration = Duration::from_secs(2);
+/// Requests wait so long for the fate of a held copy, so that even a short run tells of it.
+const FATE_PATIENCE: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 enum Command {
@@ -173,12 +175,14 @@ impl Session {
         let ready = ready.optional("as_of", as_of);
         self.answers
             .print(ready.optional("set_aside", Some(self.client.set_aside()).filter(|&edits| edits > 0)))?;
-        self.client.rescued().map_or(Ok(()), |path| self.answers.print(rescue::announce(path)))?;
         for event in self.client.take_saved_before_opening() {
             if matches!(event, Event::Saved { writer, seq, .. } if self.requests.has_inherited((writer, seq)))
             {
                 self.report(event)?;
             }
+        }
+        if self.client.opened_apart().is_none() {
+            self.run_until(Some(FATE_PATIENCE), |it| !it.client.is_holding()).await?;
         }
         if lacks_handover {
             self.client.doubt_renamed_ids();
@@ -275,12 +279,13 @@ impl Session {
         let answer = match command {
             Err(error) => event::malformed(&error, id),
             Ok(Command::Edit(request)) => {
-                let made = self.client.edit(&request);
+                let made = self.client.foreseeing(&self.foreseen.keeps, |it| it.edit(&request));
                 return self.answer_edit(made.map(|it| (it, Vec::new())), id);
             }
             Ok(Command::FreezeWhere(sign, query)) => {
-                let request = loft_formats::freeze_where(self.client.layout(), sign, &query);
-                let made = request.and_then(|request| self.client.edit_as_shown(&request));
+                let made = self.client.foreseeing(&self.foreseen.keeps, |it| {
+                    it.edit_as_shown(&loft_formats::freeze_where(it.layout(), sign, &query)?)
+                });
                 return self.answer_edit(made.map(|it| (it, Vec::new())), id);
             }
             Ok(Command::Freezes) => {
@@ -291,7 +296,7 @@ impl Session {
                 return self.answer_edit(made.map(|it| (it, Vec::new())), id);
             }
             Ok(Command::Restore(entries)) => {
-                let made = self.client.restore(&entries);
+                let made = self.client.foreseeing(&self.foreseen.keeps, |it| it.restore(&entries));
                 return self.answer_edit(made, id);
             }
             Ok(Command::Inbox) => {
@@ -549,6 +554,19 @@ impl Session {
             Event::Stranded => {
                 eprintln!("loft: {}", loft_client::STRANDED);
                 self.answers.print(event::plain("stranded", None))?;
+            }
+            Event::Fate { held, is_lost: false } => self.client.drop_held(&held),
+            Event::Fate { held, is_lost: true } => {
+                match Client::rescue_held(&held, self.rescue.dir.as_deref()) {
+                    Ok(path) => {
+                        self.answers.print(rescue::announce(&path))?;
+                        self.answers.flush()?;
+                        self.client.drop_held(&held);
+                    }
+                    Err(error) => eprintln!(
+                        "loft: the cluster has lost edits that this folder showed. It holds them until a run can put them in a file: {error:#}"
+                    ),
+                }
             }
             Event::CutOff(true) => eprintln!("loft: the arbiter is out of reach; definitions stay pending"),
             Event::CutOff(false) => eprintln!("loft: the arbiter is in reach"),

@@ -1,7 +1,7 @@
 //! A `sync` that does without some sites.
 //!
 //! Corrections come only with settlement, so the copy's own layout may have a keep that the priority order would not. A server
-//! gives the keeps that it has worked out meanwhile, and reads go by those until a whole `sync` has ended.
+//! gives the keeps that it has worked out meanwhile, and reads and edits go by those until a whole `sync` has ended.
 
 use std::borrow::Cow;
 
@@ -47,7 +47,7 @@ pub fn is_passing(error: &anyhow::Error) -> bool {
         || error.to_string().starts_with("timed out")
 }
 
-/// The keeps that reads go by, and the id of the `sync` that ends them.
+/// The keeps that reads and edits go by, and the id of the `sync` that ends them.
 #[derive(Default)]
 pub struct Foreseen {
     pub keeps: Vec<Correction>,

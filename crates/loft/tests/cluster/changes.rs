@@ -309,6 +309,42 @@ fn a_site_is_abandoned_after_the_rest_have_restarted_and_a_copy_that_saw_its_las
 }
 
 #[test]
+fn a_new_run_holds_a_colleagues_edit_while_its_site_is_away_and_puts_it_in_a_file_once_that_is_lost() {
+    let mut cluster = Cluster::start(&["--servers", "1"]);
+    let (mut administrator, dir) = (Administrator::of(&cluster.path()), cluster.dir().join("copy"));
+    let path = cluster.path();
+    let run_at = |site| Copy::open_with(&path, site, &["--dir", dir.to_str().unwrap()]);
+    let files = || {
+        let names = std::fs::read_dir(&dir).unwrap().map(|it| it.unwrap().file_name().into_string().unwrap());
+        names.filter(|it| it.starts_with("held-") || it.starts_with("stranded-")).count()
+    };
+    let (mut witness, mut colleague) = (run_at("c"), cluster.copy_of("c-1"));
+    witness.sync();
+    ["a-1", "b-1"].into_iter().for_each(|name| cluster.kill(name));
+    colleague.save_box("Lost", 2);
+    eventually("it has seen that", || witness.get("Lost.x") == 2);
+    witness.end();
+    drop(colleague);
+    cluster.kill("c-1");
+    ["a-1", "b-1"].into_iter().for_each(|name| cluster.restart(name));
+
+    // A run that no node answers in time opens the stored copy, and leaves that as it is.
+    eventually("a run takes the other sites' layout", || {
+        let mut witness = run_at("a");
+        let has_reloaded = witness.get("Lost.x").is_null();
+        assert!(!witness.has_heard(|it| it["event"] == "rescued"), "c may yet come back");
+        witness.end();
+        has_reloaded
+    });
+    administrator.run("cluster abandon-site c --yes");
+    let mut witness = run_at("a");
+    let rescued = std::fs::read_to_string(witness.hear("rescued")["path"].as_str().unwrap()).unwrap();
+    assert!(rescued.contains(r#""shape":"Lost""#), "{rescued}");
+    witness.end();
+    assert_eq!(files(), 1, "only the file is left");
+}
+
+#[test]
 fn most_of_a_lone_sites_disks_refill_from_the_last_when_an_administrator_says_so() {
     let mut cluster = Cluster::start(&["--sites", "1"]);
     let mut administrator = Administrator::of(&cluster.path());

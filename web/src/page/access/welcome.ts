@@ -1,6 +1,6 @@
 /** What a node tells a signed-in user. The browser remembers it, for when the node in the page's address does not answer. */
 
-import { keptName } from "../../model/kept";
+import { heldName, keptName } from "../../model/kept";
 import type { Node } from "../../model/messages";
 import { layout, ownPath } from "../address";
 import { erase, isChosen } from "../keeping";
@@ -19,7 +19,8 @@ const pause = (ms: number) => new Promise((resolve) => setTimeout(resolve, ms));
 function copiesOf({ cluster, user }: Welcome, goes: (layout: string) => boolean): (name: string) => boolean {
   return (name) => {
     const layout = name.split("/")[2];
-    return name === keptName({ cluster, layout, user: user.number }) && goes(layout);
+    const owner = { cluster, layout, user: user.number };
+    return [keptName(owner), heldName(owner)].includes(name) && goes(layout);
   };
 }
 

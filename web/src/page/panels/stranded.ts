@@ -3,16 +3,21 @@
 import { known } from "../access/session";
 import { h } from "../dom";
 import { download } from "../download";
-import { ask, latest, on } from "../worker";
+import { ask, latest, on, stopped } from "../worker";
 import { button, openSheet } from "./dialog";
+
+/** Whether the user has this copy, as it has been since it was stranded. */
+let hasFile = false;
 
 /** Needs no server. */
 export async function downloadCopy(): Promise<void> {
   download(`${known.name}.jsonl`, await ask("layoutFile"));
+  hasFile = true;
 }
 
 export function showStranded(): HTMLDialogElement {
-  const reopen = button("Reopen and keep my edits", () => ask("kept").then(() => location.reload(), fail), {
+  const reload = () => ask("endHeld").then(() => location.reload());
+  const reopen = button("Reopen and keep my edits", () => ask("kept").then(reload, fail), {
     class: "primary",
     testid: "stranded-reopen",
     disabled: true,
@@ -47,8 +52,16 @@ export function showStranded(): HTMLDialogElement {
 
 let wasStranded = false;
 on("status", ({ state }) => {
-  if (state === "stranded" && !wasStranded) showStranded();
+  if (state === "stranded" && !wasStranded) {
+    hasFile = false;
+    showStranded();
+  }
   if (state !== "stranded" && wasStranded)
     document.querySelector<HTMLDialogElement>("[data-testid=stranded]")?.close();
   wasStranded = state === "stranded";
+});
+
+addEventListener("beforeunload", (event) => {
+  if (wasStranded && "ready" in latest && !hasFile && !latest.held && !stopped.aborted)
+    event.preventDefault();
 });

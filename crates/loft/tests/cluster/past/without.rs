@@ -131,13 +131,37 @@ fn a_freeze_without_a_site_holds_the_priority_order_of_the_rest() {
 }
 
 #[test]
-#[should_panic(expected = "it starts from another value than it showed")]
 fn a_clients_edit_after_a_sync_without_a_site_starts_from_what_it_showed() {
-    let (_cluster, [mut a, _b, _c]) = after_a_cut();
-    a.ask(json!({"op": "sync", "without": ["c"]}), "synced");
+    let (cluster, [mut a, mut b, c]) = after_a_cut();
+    run(&cluster, "branch create trial");
+    let mut on_branch = Copy::open_with(&cluster.path(), "a", &["--branch", "trial"]);
+    for copy in [&mut a, &mut on_branch] {
+        copy.ask(json!({"op": "sync", "without": ["c"]}), "synced");
+    }
+    on_branch.save(json!({"op": "move", "shapes": ["B"], "dx": 2}));
+    assert_eq!(on_branch.get("B.x"), 112);
     assert_eq!(a.get("B.x"), 110);
     a.save(json!({"op": "move", "shapes": ["B"], "dx": 1}));
     assert_eq!(a.get("B.x"), 111, "it starts from another value than it showed");
+    b.ask(json!({"op": "sync", "without": ["c"]}), "synced");
+    assert_eq!(b.get("B.x"), 111);
+    cluster.cut(&[]);
+    let mut copies = [a, b, c];
+    assert_converged(&mut copies);
+    assert_eq!(["B.x", "D.x"].map(|it| copies[0].get(it)), [111, 510]);
+    assert_eq!(on_branch.sync().get("B.x"), 112);
+}
+
+#[test]
+fn a_clients_freeze_after_a_sync_without_a_site_holds_what_it_showed() {
+    let (cluster, mut copies) = after_a_cut();
+    copies[0].ask(json!({"op": "sync", "without": ["c"]}), "synced");
+    copies[0].save(json!({"op": "freeze", "freeze": "f", "note": "cut", "where": "x=110"}));
+    assert_eq!(copies[0].get("B.x"), 110);
+    cluster.cut(&[]);
+    assert_converged(&mut copies);
+    let refusal = copies[2].ask(json!({"op": "delete", "shape": "B"}), "refused");
+    assert_eq!((&refusal["reason"], copies[2].get("B.x")), (&json!("frozen"), json!(110)));
 }
 
 #[test]
