@@ -108,6 +108,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Never reissuing an edit](never-reissuing.md)
 - [Identities that clones cannot share](identities-that-clones-cannot-share.md)
 - [An identity for neither](an-identity-for-neither.md)
+- [What cannot move](what-cannot-move.md)
 
 ### Lost work, undo and taking back
 

@@ -23,7 +23,7 @@ The judge's understudy reads the same volumes, and only when two edits that make
 - A ruling's entry for an edit's first block stood for every edit of that priority, so it would have accepted the moved definitions too. New rulings name that block by its second part.
 - Any overdue edit of a fork without a start was renumbered, though it made nothing and met nothing. Once lost work went by the priority of the write, 2 seeds of 1,000 lost their notices to that. It now moves only if another is in its way.
 
-**What stays.** If the first edit has left the annals, it cannot be applied again, and keeps its identities. A colleague can have seen the second under them only through a server that had not had the first in all that time,
+**What stayed,** until [level 8](what-cannot-move.md). If the first edit has left the annals, it cannot be applied again, and keeps its identities. A colleague can have seen the second under them only through a server that had not had the first in all that time,
 which is over two hours by default. The simulator excuses that case only where the past had filled its budget between the two. An edit that has moved 32 times is left out: that takes edits of one microsecond with millions of ops.
 
 Three fixes were later worked through on paper, and none was built.

@@ -1677,7 +1677,7 @@ components:
       description: All that one person lost to one other on one shape, or one rejection or renaming.
       required: [kind, entries]
       properties:
-        kind: { enum: [overridden, overwrote, rejected, renamed, breach, late, mention, release] }
+        kind: { enum: [overridden, overwrote, rejected, renamed, ousted, breach, late, mention, release] }
         release: { type: string, description: "The caller's release that was made `without` sites which are back. Their edits changed its `shapes`." }
         without: { type: array, items: { type: string } }
         count: { type: integer, description: "How many of its shapes they changed or deleted, of which `shapes` has the first." }

@@ -14,4 +14,4 @@ A first guess at a small case, with a reused slot, did not fail. A search of 30,
 
 **A rejected definition closed a colleague's notice.** In its first place it had no verdict, so its names counted. If both twins are in one cut, the names now count only in the new place. With the case below, that was 34 of 43 failures in 12,000 seeds of settlement's own check. The others that we traced were writes to a shared identity on a line, for which either answer is right.
 
-**Still open.** If the edit was accepted and settled before its twin came, its names have counted, and the writes are forgotten. Giving them back takes a search of the annals for each write, and for all that has named or replaced it since. It takes a modified client, and `nor_does_one_that_was_accepted_before_its_twin_came` is expected to fail.
+**Left open, and [since fixed](../what-cannot-move.md#names-that-are-withdrawn).** If the edit was accepted and settled before its twin came, its names have counted, and the writes are forgotten. Giving them back takes a search of the annals for each write, and for all that has named or replaced it since. It takes a modified client, and `nor_does_one_that_was_accepted_before_its_twin_came` was expected to fail.

@@ -12,7 +12,7 @@ use crate::{Id, Priority, identity_in};
 pub enum Key {
     /// The priority of a lost write, or the identity of a lost or rejected constraint or check.
     Work(Priority),
-    /// The identity of a shape, constraint or check that has lost its id.
+    /// The identity of a shape, constraint or check that has lost its id, or of anything that was ousted from it.
     Name(Id),
 }
 

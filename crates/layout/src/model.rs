@@ -440,16 +440,18 @@ fn word_on<'a>(edit: &Edit, rulings: &'a [Ruling]) -> Option<&'a Belated> {
 /// How settlement has placed edits that claim one identity, where that does not follow from the edits.
 #[derive(Default)]
 pub struct Twins {
-    /// The priorities at which the first kept its identities.
+    /// The priorities at which the first had left the past, and so could not move.
     pub fixed: BTreeSet<Priority>,
+    /// Whether it kept the identities that a later one claimed, as it did before level 8.
+    pub first_keeps: bool,
     /// Whether all of a later one was applied before it moved, as it was before level 8.
     pub buries_whole: bool,
 }
 
 /// The same, with word of which edits were belated: a ruling names times, which twins' edits can share.
 ///
-/// Twins' edits of one turn come in the order given. Those that make something go to their [`places`], but at the fixed
-/// priorities. Of the rest, one with no start of its own is set aside, unless it is the first of its priority, or the first to make something.
+/// Twins' edits of one turn come in the order given. Those that make something go to their [`places`], but for the first at
+/// a fixed priority, which loses what stands in another's claim. Of the rest, one with no start of its own is set aside, unless it is the first of its priority, or the first to make something.
 pub fn replay_placing<'a>(
     start: &Layout,
     edits: &[Edit],
@@ -494,6 +496,17 @@ fn play<'a>(
                     steps.extend([false, true].map(|is_taken_back| (turn, buried.clone(), is_taken_back)));
                 }
                 steps.extend(after.into_iter().filter(|it| !before.contains(it)).map(|it| (turn, it, false)));
+            } else if edit.makes_something() && !twins.first_keeps && !is_first_maker {
+                let place = places(makers).pop().expect("it is the last of them");
+                if place != *edit {
+                    let (mut ousted, claim) = (makers[0].clone(), edit.claim());
+                    let spared = makers[0].parts().zip(&mut ousted.ops).filter(|it| !claim.contains(&it.0.0));
+                    spared.filter(|it| it.1.makes_something()).for_each(|it| *it.1 = Op::Incidental);
+                    rejected.extend(ousted.parts().filter(|it| matches!(it.1, Op::Freeze(_))).map(|it| it.0));
+                    steps.push((turn, ousted, true));
+                    steps.extend([false, true].map(|it| (turn, edit.clone().only_shapes(), it)));
+                }
+                steps.push((turn, place, false));
             } else {
                 let stays = is_first || is_first_maker || edit.span().start > priority;
                 steps.push((turn, if stays { edit.clone() } else { edit.clone().set_aside() }, false));

@@ -282,6 +282,10 @@ impl<'a> Raw<'a> {
         fn taken_identities(edit: &'a Edit) -> impl Iterator<Item = Id> = taken_identities;
         /// Whether there are any.
         fn has_identity_of(edit: &Edit) -> bool = has_identity_of;
+        /// What has its identity in a claim, each with the id or name that it shows.
+        fn standing_in(claim: &Range<Priority>) -> Vec<(Id, String)> = standing_in;
+        /// An edit of a rival's writer and time that ends all that stands in its claim, but for freezes.
+        fn ousting(rival: &Edit) -> Edit = ousting;
     }
 
     /// The rejected definitions that a writer is not known to have heard of, oldest first.

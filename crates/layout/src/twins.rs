@@ -17,7 +17,7 @@ use crate::{Edit, Id, Layout, MAX_OPS, Op, Priority, Ref, Request, Value, Writer
 
 /// Where an edit may start. Those that do not say lie below.
 pub const STARTS: Range<u32> = 1 << 10..1 << 22;
-/// An edit that has moved so often is left out. That takes edits of one microsecond with millions of ops between them.
+/// An edit that has moved so often needs [another writer](Edit::under). That takes edits of one microsecond with millions of ops between them.
 pub const MOST_MOVES: usize = 32;
 const SHORT_PRINT_OPS: usize = 1 << 10;
 
@@ -157,6 +157,32 @@ impl Layout {
         let is_taken =
             |&(id, op): &(Id, &Op)| matches!(self.trace_op(id, op), Trace::Found | Trace::Displaced);
         edit.parts().filter(|(_, op)| op.makes_something()).filter(is_taken).map(|(id, _)| id)
+    }
+
+    /// What has its identity in a claim, each with the id or name that it shows.
+    pub(crate) fn standing_in(&self, claim: &Range<Priority>) -> Vec<(Id, String)> {
+        let name_of = |id: Id| {
+            let made = self.shape_with(id).map(|it| it.name());
+            let made = made.or_else(|| Some(self.constraint_with(id)?.name()));
+            let made = made.or_else(|| Some(self.check_with(id)?.name()));
+            let other = || self.freeze_subject(id).map(|it| it.1).or_else(|| Some(&self.posts.get(id)?.name));
+            Some((id, made.or_else(|| other().map(Into::into))?.into_owned()))
+        };
+        let parts = (claim.start.part()..claim.end.part()).step_by(PARTS_PER_OP as usize);
+        parts.filter_map(|part| name_of(claim.start.with_part(part))).collect()
+    }
+
+    /// An edit of a rival's writer and time that ends all that stands in its claim. Freezes must be dropped apart.
+    pub(crate) fn ousting(&self, rival: &Edit) -> Edit {
+        let ending = |(id, name): (Id, String)| {
+            let own = Ref::new(id, rival.priority());
+            let shape = self.shapes.find(id).map(|_| Op::Delete { shape: own });
+            shape
+                .or_else(|| self.find_constraint(id).map(|_| Op::Remove { constraint: own, keep: None }))
+                .or_else(|| self.checks.find(id).map(|_| Op::Uncheck { check: own }))
+                .or_else(|| self.posts.get(id).map(|_| Op::Unpost { post: own, name: name.into() }))
+        };
+        rival.ending(self.standing_in(&rival.claim()).into_iter().filter_map(ending).collect())
     }
 
     fn trace_op(&self, priority: Priority, op: &Op) -> Trace {
@@ -306,7 +332,11 @@ impl Edit {
             Op::Create { .. } => Some(Op::Delete { shape: own(id) }),
             _ => None,
         };
-        let mut ops = Vec::from_iter(self.parts().filter_map(ending));
+        self.ending(self.parts().filter_map(ending).collect())
+    }
+
+    /// An edit of the same writer and time with some ops, the last first.
+    fn ending(&self, mut ops: Vec<Op>) -> Edit {
         ops.reverse();
         ops.push(Op::Names(Box::default()));
         ops.insert(0, Op::Start { at: MAX_OPS.saturating_sub(ops.len() + 1) as u32 });
@@ -344,6 +374,19 @@ impl Edit {
         });
         self.ops.splice(..usize::from(had_start), [Op::Start { at }]);
         self
+    }
+
+    /// The same edit as another writer's first, with no start. `writer` is given its print, wherever it had been set aside to.
+    pub fn under(mut self, writer: impl FnOnce(u64) -> Writer) -> Self {
+        if let Some(Op::Start { .. }) = self.ops.first() {
+            let (edit, old) = (self.priority(), self.span());
+            let first = old.start.part() + PARTS_PER_OP;
+            self.rename(
+                |id| if old.contains(&id) { edit.with_part(id.part().saturating_sub(first)) } else { id },
+            );
+            self.ops.remove(0);
+        }
+        Self { writer: writer(self.print()), seq: 1, ..self }
     }
 
     fn rename(&mut self, mut new: impl FnMut(Id) -> Id) {

@@ -128,7 +128,7 @@ fn describe(entry: &Value) -> [String; 3] {
         Some("breach") => format!("{}. `loft mend` repairs it", text(&entry["message"])),
         Some("release") => text(&entry["message"]),
         Some("late") => format!("{}. Publish or discard it", text(&entry["message"])),
-        Some("rejected") if entry["eq"].is_null() => text(&entry["message"]),
+        Some("rejected" | "ousted") if entry["eq"].is_null() => text(&entry["message"]),
         Some("rejected") => format!("{}: {}", text(&entry["eq"]), text(&entry["message"])),
         Some("renamed") => {
             let given = ["shape", "constraint", "check"].map(|thing| text(&entry[thing])).concat();

@@ -57,6 +57,11 @@ pub enum Matter {
     },
     /// A freeze was rejected.
     Unfrozen(Rejection),
+    /// Something was removed since another edit claimed its identity.
+    Ousted {
+        /// That, in words.
+        message: String,
+    },
     /// Something shows another id than its author gave it, since an earlier one has that id too.
     Renamed {
         /// Its kind.
@@ -110,6 +115,7 @@ impl Report {
             (Matter::Lost { .. }, Side::Loser) => "overridden",
             (Matter::Lost { .. }, Side::Winner) => "overwrote",
             (Matter::Rejected { .. } | Matter::Unfrozen(_), _) => "rejected",
+            (Matter::Ousted { .. }, _) => "ousted",
             (Matter::Renamed { .. }, _) => "renamed",
         }
     }
@@ -134,6 +140,7 @@ impl Report {
                 rejection,
             ),
             Matter::Unfrozen(it) => event::with_rejection(object.field("freeze", &it.constraint), it),
+            Matter::Ousted { message } => object.field("message", message),
             Matter::Renamed { thing, from, to } => {
                 let word = match thing {
                     Thing::Shape => "shape",
@@ -178,6 +185,11 @@ impl Report {
                 Matter::Rejected { rejection: rejection.clone(), eq: text(piece) }
             }
             Work::Unfrozen(rejection) => Matter::Unfrozen(rejection.clone()),
+            Work::Ousted { name, .. } => Matter::Ousted {
+                message: format!(
+                    "{name} was removed, since a modified or cloned client used its identity again"
+                ),
+            },
             Work::Renamed { thing, from, to } => {
                 Matter::Renamed { thing: *thing, from: from.clone(), to: to.clone() }
             }

@@ -42,6 +42,8 @@ pub(crate) struct Context {
     pub has_counted: bool,
     /// When an arbiter was last known.
     pub arbiter_known_us: u64,
+    /// What its trailing copy is [owed](loft_settlement::Trailing::owed), by writer.
+    pub owed: Vec<(u64, bytes::Bytes)>,
     pub members: Members,
     pub replica: Replica,
     pub handouts: Handouts,
@@ -65,6 +67,17 @@ pub(crate) fn majority_of(set: &[usize], value: impl Fn(usize) -> u64) -> u64 {
 }
 
 impl Context {
+    /// The [sequels](crate::sequels) that are to be saved now.
+    pub fn due_sequels(&self) -> impl Iterator<Item = &bytes::Bytes> {
+        let ledger = self.replica.ledger();
+        let owed = self.owed.iter().filter(|it| ledger.writers.last(it.0).seq == 0).map(|it| &it.1);
+        ledger.sequels.due(&ledger.writers).map(|it| &it.bytes).chain(owed)
+    }
+
+    pub fn has_due_sequel(&self) -> bool {
+        self.due_sequels().next().is_some()
+    }
+
     pub fn now_us(&self) -> u64 {
         self.now.monotonic_us
     }

@@ -111,7 +111,7 @@ impl Quest {
                     inquiry.shown(cx)?;
                     Stage::Releasing(ledger.vector.clone())
                 }
-                Stage::Releasing(batches) if has_due_deposit_in(cx, batches) || ledger.has_due_sequel() => {
+                Stage::Releasing(batches) if has_due_deposit_in(cx, batches) || cx.has_due_sequel() => {
                     return None;
                 }
                 Stage::Releasing(_) => {

@@ -203,11 +203,6 @@ impl Ledger {
         self.doubts.rebuilt_for.iter_mut().for_each(|it| seals.fold(&mut it.vector));
     }
 
-    /// Whether a lost edit has come, and some removal of what it makes is not saved yet.
-    pub fn has_due_sequel(&self) -> bool {
-        self.sequels.due(&self.writers).next().is_some()
-    }
-
     /// Every visible batch, and the time of the newest edit.
     pub fn reach(&self) -> Reach {
         Reach { batches: self.vector.batches(), time_us: self.latest_us }

@@ -125,6 +125,7 @@ pub fn start(
         starts_heard: 0,
         has_counted: false,
         arbiter_known_us: now.monotonic_us,
+        owed: Vec::new(),
         lacks_past: false,
         starved_us: None,
         kept: Vector::default(),

@@ -3,6 +3,8 @@
 //! A released deposit may remove what a lost edit made, and a copy may yet bring that edit. A layout keeps no mark of a
 //! removal. So the release leaves a **sequel** in the ledger: an edit of the same user and time, under a writer of its own,
 //! with only those removals. Any server saves it once the lost edit is visible. All make the same bytes, so it counts once.
+//!
+//! An edit that has found no identities beside its twins is saved again in the same way. The trailing copy holds those.
 
 use std::collections::BTreeMap;
 

@@ -277,33 +277,27 @@ pub(crate) mod stored_cut {
     }
 
     pub fn serialize<S: Serializer>(cut: &Option<Cut>, serializer: S) -> Result<S::Ok, S::Error> {
-        let stored = cut.clone().map_or(
-            Stored::None,
-            |Cut {
-                 bound_us,
-                 step_edits,
-                 grace_us,
-                 retention,
-                 order,
-                 terms,
-                 level,
-                 stragglers,
-                 awaited_us,
-             }| match (retention, order, terms) {
-                (None, ..) => Stored::WithoutRetention(bound_us, step_edits, grace_us),
-                (Some(it), OldestFirst, _) => Stored::OldestFirst(bound_us, step_edits, grace_us, it),
-                (Some(it), WaitingFirst, None) => Stored::WaitingFirst(bound_us, step_edits, grace_us, it),
-                (Some(it), WaitingFirst, Some(terms)) if level > Level::WHOLE_CUTS => {
-                    Stored::AtLevel(bound_us, step_edits, grace_us, it, terms, level, stragglers, awaited_us)
-                }
-                (Some(it), WaitingFirst, Some(terms)) if level == Level::WHOLE_CUTS => {
-                    Stored::Whole(bound_us, step_edits, grace_us, it, terms)
-                }
-                (Some(it), WaitingFirst, Some(terms)) => {
-                    Stored::Recorded(bound_us, step_edits, grace_us, it, terms)
-                }
-            },
-        );
+        let Some(cut) = cut else { return Stored::None.serialize(serializer) };
+        let (bound, step, grace) = (cut.bound_us, cut.step_edits, cut.grace_us);
+        let stored = match (cut.retention, cut.order, cut.terms) {
+            (None, ..) => Stored::WithoutRetention(bound, step, grace),
+            (Some(it), OldestFirst, _) => Stored::OldestFirst(bound, step, grace, it),
+            (Some(it), WaitingFirst, None) => Stored::WaitingFirst(bound, step, grace, it),
+            (Some(it), WaitingFirst, Some(terms)) if cut.level > Level::WHOLE_CUTS => Stored::AtLevel(
+                bound,
+                step,
+                grace,
+                it,
+                terms,
+                cut.level,
+                cut.stragglers.clone(),
+                cut.awaited_us,
+            ),
+            (Some(it), WaitingFirst, Some(terms)) if cut.level == Level::WHOLE_CUTS => {
+                Stored::Whole(bound, step, grace, it, terms)
+            }
+            (Some(it), WaitingFirst, Some(terms)) => Stored::Recorded(bound, step, grace, it, terms),
+        };
         stored.serialize(serializer)
     }
 

@@ -10,12 +10,14 @@
 //! | any other | the layout [lacks](Trace) it, or lacks what it makes and its number does not fit its time |
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
+use loft_layout::raw::overlap;
 use loft_layout::{Edit, Id, Layout, Priority, Trace, Writer, WrittenBy};
 use serde::{Deserialize, Serialize};
 
 use crate::annals::{Annals, AnnalsError, Library};
-use crate::claims::{Printing, Step, Vacated};
+use crate::claims::{Dropped, Printing, Step, Vacated};
 
 const MAX_WRITERS: usize = 64;
 /// One generation is dropped when a cut ends and the next has this many writers and edits. Cuts wait for every site, so
@@ -27,6 +29,9 @@ const GENERATION_ENTRIES: usize = 1 << 14;
 struct Makers {
     after_us: u64,
     edits: Vec<(u64, u64)>,
+    /// The parts that the last of those claim: all since level 8. A checkpoint has them apart.
+    #[serde(skip)]
+    claims: Vec<Range<u32>>,
 }
 
 /// The other edits that may have an edit's priorities.
@@ -68,6 +73,9 @@ pub(crate) struct Forked {
     /// That of the cut in hand.
     #[serde(skip)]
     pub printing: Printing,
+    /// Whether it [ousts](super::claims), which needs level 8.
+    #[serde(skip)]
+    pub ousts: bool,
     /// The priority and print of each edit in hand that the annals do not have. It is empty between cuts.
     #[serde(skip)]
     unrecorded: BTreeSet<(Id, u64)>,
@@ -83,6 +91,16 @@ impl Forked {
     /// Whether its count is of entries that it has.
     pub fn is_in_range(&self) -> bool {
         self.newer_entries <= self.generations[0].values().map(|makers| 1 + makers.edits.len()).sum()
+    }
+
+    /// The claims that it remembers, for a checkpoint.
+    pub fn claims(&self) -> Vec<&[Range<u32>]> {
+        self.generations.iter().flat_map(BTreeMap::values).map(|it| &*it.claims).collect()
+    }
+
+    pub fn take_claims(&mut self, claims: Vec<Vec<Range<u32>>>) {
+        let all = self.generations.iter_mut().flat_map(BTreeMap::values_mut);
+        all.zip(claims).for_each(|(makers, claims)| makers.claims = claims);
     }
 
     /// Whether a layout has yet to be given an edit.
@@ -164,7 +182,7 @@ impl Forked {
     }
 
     /// Counts an edit if it is new, and says what the layout must be given for it.
-    pub fn admit(&mut self, layout: &Layout, edit: Edit, rivals: Rivals) -> Vec<Step> {
+    pub fn admit(&mut self, layout: &Layout, annals: &Annals, edit: Edit, rivals: Rivals) -> Vec<Step> {
         if !self.is_new(layout, &edit) {
             return Vec::new();
         }
@@ -182,17 +200,25 @@ impl Forked {
             edit.makes_something() && self.prints_at(here).is_none_or(|mut prints| prints.next().is_none())
         };
         let is_first_maker = edit.time <= last.time && is_first_maker();
+        let dropped = match self.ousts {
+            false => Dropped::Stays,
+            true if edit.time <= last.time.min(annals.horizon_us()) && self.may_have_been_claimed(&edit) => {
+                Dropped::Unseen
+            }
+            true => Dropped::Shown,
+        };
+        let rules = (self.printing, dropped);
         self.remember(&edit, last.time);
         let is_alone = matches!(rivals, Rivals::None) && !edit.makes_something();
         match rivals {
             Rivals::Among(holders) => {
-                let has_moved = self.vacated.meets(&(here..here.with_part(Priority::MAX_PART)));
-                if edit.time > last.time || is_first_maker || has_moved || !holders.is_empty() {
-                    return self.vacated.place(layout, edit, holders, self.printing);
+                let is_known = edit.time > last.time || is_first_maker || !holders.is_empty();
+                if self.ousts || is_known || self.has_moved_any(here) {
+                    return self.vacated.place(layout, edit, holders, rules);
                 }
             }
             Rivals::None if is_first_maker => {
-                return self.vacated.place(layout, edit, &mut Vec::new(), self.printing);
+                return self.vacated.place(layout, edit, &mut Vec::new(), rules);
             }
             _ => {}
         }
@@ -209,6 +235,27 @@ impl Forked {
             if stays { Some(edit) } else { Some(self.printing.set_aside(edit)).filter(is_free) }
                 .map(Step::Apply),
         )
+    }
+
+    fn has_moved_any(&self, priority: Priority) -> bool {
+        self.vacated.meets(&(priority..priority.with_part(Priority::MAX_PART)))
+    }
+
+    /// Whether an edit makes something, and it cannot rule out that another has had a part of its claim.
+    fn may_have_been_claimed(&self, edit: &Edit) -> bool {
+        let (here, claim) = (edit.priority(), edit.claim());
+        let meets = |it: &Range<u32>| overlap(&(here.with_part(it.start)..here.with_part(it.end)), &claim);
+        let may_meet = |makers: &Makers| {
+            let claims = makers.claims.iter().rev().map(Some).chain(std::iter::repeat(None));
+            makers
+                .edits
+                .iter()
+                .rev()
+                .zip(claims)
+                .any(|(it, claim)| it.0 == edit.time && claim.is_none_or(meets))
+        };
+        let mut all = self.generations.iter().filter_map(|it| it.get(&edit.writer));
+        edit.makes_something() && (!self.remembers(here) || self.has_moved_any(here) || all.any(may_meet))
     }
 
     /// The prints of the edits that have a priority's writer and time and make something, if they are remembered.
@@ -230,10 +277,12 @@ impl Forked {
     fn remember(&mut self, edit: &Edit, last_us: u64) {
         let makers = self.generations[0].entry(edit.writer).or_insert_with(|| {
             self.newer_entries += 1;
-            Makers { after_us: last_us, edits: Vec::new() }
+            Makers { after_us: last_us, edits: Vec::new(), claims: Vec::new() }
         });
         if edit.makes_something() {
             makers.edits.push((edit.time, self.printing.of(edit)));
+            let claim = edit.claim();
+            makers.claims.extend(self.ousts.then(|| claim.start.part()..claim.end.part()));
             self.newer_entries += 1;
         }
     }

@@ -22,6 +22,7 @@ mod understudy;
 mod upstream;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use loft_layout::raw::{LATEST_TIME, Slot, overlap, require};
 use loft_layout::{Belated, Correction, DecodeError, Edit, Id, Layout, Priority, Ruling, Trace, Writer};
@@ -30,7 +31,7 @@ use serde::{Deserialize, Serialize};
 use self::annals::{Annals, OpenChapter};
 pub use self::annals::{AnnalsError, Library, Retention, Volume};
 pub use self::claims::Printing;
-use self::claims::Step;
+use self::claims::{Owed, Step};
 use self::deferred::Deferred;
 pub use self::forerunner::Forerunner;
 use self::forked::{Forked, Rivals, Ties};
@@ -44,8 +45,11 @@ pub use self::understudy::Understudy;
 
 /// The format of checkpoints. Format 1 has no annals, and remembers no edits for forks. Format 2 watches no work, and vacates no claim.
 /// Format 3, which release 0.4.0 reads, has no [`Aftermath`], and is used while that is empty.
-/// Format 4, which release 0.5.0 reads, has no [`Lines`] or [`Namings`], and is used before level 8.
+/// Format 4, which release 0.5.0 reads, has no [`Lines`], [`Namings`], claims or [`Owed`], and is used before level 8.
 const FORMAT: u8 = 5;
+
+/// What a recorder has in a checkpoint from format 5 on.
+type Facts = (Lines, Namings, Vec<u64>, LateTies);
 
 /// What a cut found.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,6 +104,7 @@ pub struct Trailing {
     annals: Annals,
     deferred: Deferred,
     forked: Forked,
+    owed: Owed,
     watch: Watch,
     level_7: Level7,
     /// Of the cut in hand.
@@ -157,6 +162,11 @@ impl Trailing {
     /// The settled layout.
     pub fn layout(&self) -> &Layout {
         &self.layout
+    }
+
+    /// The saved edits that have found no place beside their twins, and that a server must save again as these writers' first.
+    pub fn owed(&self) -> impl Iterator<Item = (Writer, Arc<[u8]>)> {
+        self.owed.0.iter().map(|(&writer, bytes)| (writer, bytes.clone()))
     }
 
     /// Buffers a saved edit. Duplicates are ignored.
@@ -287,6 +297,7 @@ impl Trailing {
         if let Some(recorder) = self.watch.recorder() {
             recorder.reject_undeleted(&self.progress.buffered);
             recorder.note_spared(spared);
+            recorder.withdraw_names(&self.annals, &self.forked, library)?;
             recorder.meet_successors(&self.layout, &self.annals, &self.forked, library)?;
         }
         self.give_way(library)?;
@@ -384,6 +395,7 @@ impl Trailing {
 
     fn settle_up_to(&mut self, bound_us: u64, has_past: bool, mut ties: Ties) {
         self.watch.recorder().into_iter().for_each(|it| it.go_on_from(self.progress.bound_us));
+        self.forked.ousts = self.watch.recorder().is_some_and(|it| it.rules() == Rules::Level8);
         let mut buffered = std::mem::take(&mut self.progress.buffered);
         buffered.sort_by(settling_order);
         buffered.dedup();
@@ -411,20 +423,27 @@ impl Trailing {
                 true => ties.rivals_of(&edit),
                 false => Rivals::Fixed,
             };
-            for step in self.forked.admit(&self.layout, edit, rivals) {
+            for step in self.forked.admit(&self.layout, &self.annals, edit, rivals) {
                 match step {
                     Step::Apply(edit) => self.settle(&edit, &mut draft, has_past),
                     Step::Vacate(edit) => self.vacate(&edit, &mut draft),
+                    Step::Oust(edit) => self.oust(&edit, &mut draft),
+                    Step::LeaveOut(edit) => self.owed.add(edit),
+                    Step::Bury(edit) if !self.forked.ousts => self.bury(&edit, &mut draft),
+                    Step::Bury(edit) if edit.time > self.annals.horizon_us() => {
+                        self.bury(&edit.only_shapes(), &mut draft)
+                    }
                     Step::Bury(edit) => {
-                        let is_whole = self.watch.recorder().is_some_and(|it| it.rules() < Rules::Level8);
-                        let edit = if is_whole { edit } else { edit.only_shapes() };
-                        self.settle(&edit, &mut draft, has_past);
-                        self.vacate(&edit, &mut draft);
+                        // It bears on no keep, and a replay would take what was ousted for its work.
+                        let before = (std::mem::take(&mut self.reopened), self.belated.clone());
+                        self.bury(&edit.only_shapes(), &mut OpenChapter::default());
+                        (self.reopened, self.belated) = before;
                     }
                 }
             }
         }
         self.deferred.make_all(&mut self.layout);
+        self.owed.0.retain(|&writer, _| self.layout.last_seq(writer) == 0);
         if draft.has_edits() {
             // After a fork, a definition may be rejected once it is settled. No replay must bring it back.
             self.progress.rejected.retain(|&id| {
@@ -486,7 +505,9 @@ impl Trailing {
                 true if edit.time > self.annals.horizon_us() => Timing::Overdue,
                 true => Timing::Belated,
             };
-            (recorder.begin(layout, edit, timing, rejected), recorder)
+            let mut reading = recorder.begin(layout, edit, timing, rejected);
+            draft.notes.given_up.append(&mut reading.given_up);
+            (reading, recorder)
         });
         let is_repeat = draft.notes.is_repeat(edit);
         Stepper { layout, deferred, changes, rule, order: self.order }.apply(
@@ -521,6 +542,30 @@ impl Trailing {
         self.settle(&vacating, draft, true);
     }
 
+    fn bury(&mut self, edit: &Edit, draft: &mut OpenChapter) {
+        self.settle(edit, draft, true);
+        self.vacate(edit, draft);
+    }
+
+    /// The annals no longer have the edit that made what stands in a claim. So that is deleted, as by any editor.
+    fn oust(&mut self, rival: &Edit, draft: &mut OpenChapter) {
+        let standing = self.layout.raw().standing_in(&rival.claim());
+        if standing.is_empty() {
+            return;
+        }
+        self.deferred.make_all(&mut self.layout);
+        self.layout.solve();
+        let ousting = self.layout.raw().ousting(rival);
+        for (id, name) in standing {
+            self.watch.recorder().into_iter().for_each(|it| it.note_ousted(&self.layout, id, name.clone()));
+            self.layout.raw_mut().drop_freeze(id);
+        }
+        // Its writer did not make this edit, and is not told that it was late.
+        let belated = self.belated.clone();
+        self.settle(&ousting, draft, true);
+        self.belated = belated;
+    }
+
     fn reopen(&mut self, edit: &Edit) {
         let (writer, at_us) = (edit.writer, self.annals.horizon_us());
         self.reopened.add(edit, edit.time <= at_us);
@@ -547,6 +592,7 @@ impl Trailing {
             None
         };
         let facts = aftermath.and(facts).filter(|it| it.1.has_begun());
+        let facts = facts.map(|it| (it, self.forked.claims(), &self.owed));
         let format = 3 + u8::from(aftermath.is_some()) + u8::from(facts.is_some());
         let mut bytes =
             postcard::to_stdvec(&(format, &self.progress, &self.annals, &self.forked, &self.watch))
@@ -592,8 +638,10 @@ impl Trailing {
         forked.vacated = vacated;
         let ((aftermath, level_7), rest): ((Aftermath, _), _) =
             if version < 4 { (Default::default(), rest) } else { postcard::take_from_bytes(rest)? };
-        let ((lines, namings, rulings, late_ties), rest): ((Lines, Namings, Vec<u64>, LateTies), _) =
+        let (((lines, namings, rulings, late_ties), claims, owed), rest): ((Facts, _, _), _) =
             if version < 5 { (Default::default(), rest) } else { postcard::take_from_bytes(rest)? };
+        forked.ousts = namings.has_begun();
+        forked.take_claims(claims);
         if let Some(recorder) = watch.recorder() {
             (recorder.aftermath, recorder.lines, recorder.namings) = (aftermath, lines, namings);
             recorder.late_ties = late_ties;
@@ -601,6 +649,6 @@ impl Trailing {
         }
         let in_range = annals.lifts < Priority::MAX_PART && forked.is_in_range();
         require(in_range, "a count in the trailing copy is out of range")?;
-        Ok((Self { progress, annals, forked, watch, level_7, ..Self::default() }, rest))
+        Ok((Self { progress, annals, forked, owed, watch, level_7, ..Self::default() }, rest))
     }
 }

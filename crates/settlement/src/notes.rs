@@ -11,6 +11,8 @@ use loft_layout::{DecodeError, Edit, Field, Freeze, Id, Layout, Op, Priority, Va
 use loft_solver::{Attr, Con, Rank};
 use serde::{Deserialize, Serialize};
 
+use crate::lost::Write;
+
 /// An attribute: its shape's identity and its field.
 pub(crate) type Place = (Id, Field);
 pub(crate) type Kept = Option<(Rank, Value)>;
@@ -44,6 +46,9 @@ pub(crate) struct Notes {
     /// What its cut has reinstated. That comes after the freezes, if there is any.
     #[serde(skip)]
     pub reinstated: Vec<Reinstatement>,
+    /// The watched or lost writes that its edits [may have named in vain](crate::lost). They come last, and need level 8.
+    #[serde(skip)]
+    pub given_up: Vec<(Priority, Write)>,
     /// What each writer's last frame in it wrote.
     #[serde(skip)]
     frames: BTreeMap<Writer, Vec<Place>>,
@@ -51,19 +56,22 @@ pub(crate) struct Notes {
 
 impl Notes {
     pub fn encode(&self) -> Vec<u8> {
-        match (&self.freezes[..], &self.reinstated[..]) {
-            ([], []) => postcard::to_stdvec(self),
-            (freezes, []) => postcard::to_stdvec(&(self, freezes)),
-            (freezes, reinstated) => postcard::to_stdvec(&(self, freezes, reinstated)),
+        match (&self.freezes[..], &self.reinstated[..], &self.given_up[..]) {
+            ([], [], []) => postcard::to_stdvec(self),
+            (freezes, [], []) => postcard::to_stdvec(&(self, freezes)),
+            (freezes, reinstated, []) => postcard::to_stdvec(&(self, freezes, reinstated)),
+            all => postcard::to_stdvec(&(self, all)),
         }
         .expect("notes are plain data")
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         let (notes, rest) = postcard::take_from_bytes(bytes)?;
-        let (freezes, reinstated) =
+        let (freezes, rest) =
+            if rest.is_empty() { (Vec::new(), rest) } else { postcard::take_from_bytes(rest)? };
+        let (reinstated, given_up) =
             if rest.is_empty() { Default::default() } else { loft_layout::decode_extended(rest)? };
-        Ok(Self { freezes, reinstated, ..notes })
+        Ok(Self { freezes, reinstated, given_up, ..notes })
     }
 
     /// Whether an edit is a frame that writes what its writer's last one did, so that nothing [`before`](Self::before) it is new.

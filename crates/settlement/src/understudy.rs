@@ -95,7 +95,7 @@ impl Understudy {
             // Where it goes bears on no verdict, and settlement will decide it.
             true => Rivals::Fixed,
         };
-        for step in self.forked.admit(&self.layout, edit, rivals) {
+        for step in self.forked.admit(&self.layout, &self.annals, edit, rivals) {
             match step {
                 Step::Apply(edit) => {
                     self.play(&edit, accepted);
@@ -103,7 +103,13 @@ impl Understudy {
                         keep(&mut self.makers, &edit);
                     }
                 }
-                Step::Bury(_) => {}
+                Step::Bury(_) | Step::LeaveOut(_) => {}
+                Step::Oust(rival) => {
+                    for (id, _) in self.layout.raw().standing_in(&rival.claim()) {
+                        self.layout.raw_mut().drop_freeze(id);
+                    }
+                    self.play(&self.layout.raw().ousting(&rival), accepted);
+                }
                 Step::Vacate(holder) => {
                     self.layout.raw_mut().withdraw_unjudged(&holder);
                     self.play(&holder.vacating(), accepted);

@@ -176,6 +176,7 @@ fn describe(entry: &Entry) -> String {
         other => panic!("{other:?}"),
     };
     let work = match &entry.work {
+        Work::Ousted { name, .. } => format!("{name} ousted"),
         Work::Write { shape, field, value: Value::Number(it) } => {
             format!("{}.{} {}", shape.name, field.name(), format_mm(*it))
         }

@@ -453,23 +453,6 @@ fn a_patch_across_a_colleagues_fork_leaves_a_new_shape_as_its_maker_made_it() {
     assert_eq!(far.0.trace(&made), loft_layout::Trace::Found);
 }
 
-/// From seed 2998849020, in which the two came in different steps of one cut.
-#[test]
-#[should_panic(expected = "the first has kept its identity")]
-fn an_identity_that_two_edits_claim_goes_to_neither_however_little_of_the_past_is_kept() {
-    let [west, east] = ["West", "East"]
-        .map(|name| Layout::new().author(Writer::from_random(1), 5, &create(name)).unwrap().edit);
-    let claimed = west.parts().next().unwrap().0;
-    let (Server(mut trailing, mut library), none) =
-        (Server::default(), Retention { total_bytes: 0, volume_bytes: 1 });
-    for (edit, bound_us) in [(west, 10), (east, 20)] {
-        trailing.add(edit);
-        trailing.cut(bound_us, Some(none), &mut library).unwrap();
-    }
-    assert_eq!(trailing.layout().shapes().count(), 2);
-    assert!(trailing.layout().shape_with(claimed).is_none(), "the first has kept its identity");
-}
-
 /// A cut takes batches in by their servers' times, which need not follow the order of one writer's edits.
 #[test]
 fn an_edit_that_comes_a_step_after_its_writers_next_is_no_fork_but_a_second_in_its_place_is() {
@@ -517,12 +500,4 @@ fn a_large_edit_that_was_settled_at_level_6_is_known_when_it_is_sent_again() {
     let digest = server.0.layout().digest();
     server.settle([west], 20);
     assert_eq!(server.0.layout().digest(), digest);
-}
-
-#[test]
-#[should_panic(expected = "a saved edit is left out")]
-fn edits_that_claim_one_identity_both_take_effect_however_large_they_are() {
-    let mut server = Server::default();
-    server.settle(alike_for(2_000_000), 10);
-    assert_eq!(server.0.layout().shapes().count(), 2, "a saved edit is left out");
 }

@@ -288,7 +288,7 @@ impl World<'_> {
         }
         durability::nothing_lost(history, &history.contents(&status.visible))?;
         durability::folders_delivered(history)?;
-        forks::all_kept(history, &expected, &mut self.tally)?;
+        forks::all_kept(history, &expected, &self.ousted(&expected), &mut self.tally)?;
         forks::recorded(history, &status.forks, history.has_mended)?;
         convergence::sound(&expected)?;
         crate::freezes::hold("rest", &expected, false, &mut self.tally)?;

@@ -2,15 +2,17 @@
 
 use std::collections::BTreeSet;
 
-use loft_layout::{Layout, Request};
-use loft_record::Inbox;
+use loft_layout::{Layout, Op, Request};
+use loft_record::{Inbox, OpenEntry};
 use loft_server::Lane;
+use loft_settlement::lost::{Key, Work};
 use loft_wire::{Author, Claims, Decoder, FromRelay, Role, ToCopy, ToRelay, ToServer};
 
 use crate::checks::claims::Placed;
 use crate::checks::{Check, Checked, ensure, inbox};
 use crate::connections::Direction;
 use crate::dice::Topic;
+use crate::twins::count_marks;
 use crate::world::{Event, World};
 
 const USERS: u64 = 3;
@@ -86,6 +88,28 @@ impl World<'_> {
         let Some(it) = self.dice.of(Topic::Acts).choose(&entries) else { return Ok(()) };
         self.tally.path("an entry was dismissed");
         self.edit(copy, &Request::Close { key: it.entry.key(), closing: it.side.dismissal() })
+    }
+
+    /// The ids of the things whose makers have been told that they were ousted. A dismissed notice had been told too.
+    pub fn ousted(&self, at_rest: &Layout) -> Vec<String> {
+        let users = BTreeSet::from_iter(self.history.forkers.iter().map(|&it| inbox::user_of(it)));
+        let inboxes =
+            Vec::from_iter(users.into_iter().flat_map(|user| self.inbox_at(self.present()[0], user)));
+        let name = |it: &OpenEntry| match &it.entry.work {
+            Work::Ousted { name, .. } => Some(name.clone()),
+            _ => None,
+        };
+        let parts = || self.history.saved.ones().flat_map(|it| self.history.edits[it].edit.parts());
+        let is_dismissed =
+            |id| parts().any(|it| matches!(it.1, &Op::Close { key, .. } if key == Key::Name(id)));
+        let dismissed = parts().filter_map(|(id, op)| match op {
+            Op::Create { name, .. } if self.history.is_contested(id) && is_dismissed(id) => {
+                Some(name.to_string())
+            }
+            _ => None,
+        });
+        let is_gone = |name: &String| count_marks(at_rest, name) == 0;
+        inboxes.iter().flat_map(Inbox::entries).filter_map(name).chain(dismissed.filter(is_gone)).collect()
     }
 
     pub fn check_inboxes(&mut self, placed: &Placed, at_rest: &Layout) -> Checked {

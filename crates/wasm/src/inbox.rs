@@ -76,6 +76,7 @@ fn describe(copy: &LocalCopy, report: &Report) -> Json {
         }
         Matter::Rejected { rejection, eq } => json!({"reason": rejection.reason.as_str(), "eq": eq}),
         Matter::Unfrozen(rejection) => json!({"message": rejection.message()}),
+        Matter::Ousted { message } => json!({"message": message, "canRestore": !report.pieces.is_empty()}),
         Matter::Renamed { thing, from, to } => {
             json!({"thing": format!("{thing:?}").to_lowercase(), "from": from, "to": to})
         }

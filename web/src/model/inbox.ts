@@ -23,10 +23,11 @@ export type Loss = {
 
 export type Rejected = { kind: "rejected"; reason: string; eq: string };
 export type Unfrozen = { kind: "rejected"; message: string };
+export type Ousted = { kind: "ousted"; message: string; canRestore: boolean };
 export type Renamed = { kind: "renamed"; thing: "shape" | "constraint" | "check"; from: string; to: string };
 
 /** A provisional one is this tab's own finding, which the servers have yet to confirm. */
-export type Report = (Loss | Rejected | Unfrozen | Renamed) & {
+export type Report = (Loss | Rejected | Unfrozen | Ousted | Renamed) & {
   entries: string[];
   timeMs: number;
   provisional: boolean;

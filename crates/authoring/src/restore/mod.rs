@@ -96,7 +96,8 @@ fn restore_without(layout: &mut Layout, writer: Writer, gone: &[Id], pieces: &[P
         back.requests.push(Request::Delete { shape: shape.name().into() });
     }
     let (mut ties, mut values, mut in_force) = (Vec::new(), Vec::new(), BTreeSet::new());
-    for piece in pieces.iter().filter(|it| matches!(it.request(), Request::Create { .. })) {
+    let shapes = pieces.iter().filter(|it| matches!(it.request(), Request::Create { .. }));
+    for piece in shapes.clone() {
         if piece.shapes().iter().all(|it| fitter.name(it.1).is_none()) {
             back.requests.extend(fitter.remake(piece));
         }
@@ -146,6 +147,7 @@ fn restore_without(layout: &mut Layout, writer: Writer, gone: &[Id], pieces: &[P
         });
         back.requests.extend(turning);
     }
+    entries.extend(shapes.filter_map(Piece::entry));
     entries.extend(tie_entries.into_iter().map(|it| it.0));
     back.requests.extend(entries.into_iter().map(|key| Request::Close { key, closing: Closing::Restored }));
     back

@@ -495,6 +495,7 @@ fn describe(event: Event) -> Option<String> {
                 }
                 Matter::Rejected { eq: what, .. } | Matter::Renamed { from: what, .. } => what.clone(),
                 Matter::Unfrozen(rejection) => rejection.message(),
+                Matter::Ousted { message } => message.clone(),
             };
             format!("{}{ticket} {what}{}", report.kind(), if report.is_provisional { "?" } else { "" })
         }

@@ -53,7 +53,7 @@ pub(super) struct Releaser {
 
 impl Releaser {
     pub fn tick(&mut self, cx: &mut Context, intake: &mut Intake) {
-        if cx.replica.ledger().deposits.is_empty() && !cx.replica.ledger().has_due_sequel() {
+        if cx.replica.ledger().deposits.is_empty() && !cx.has_due_sequel() {
             return *self = Self::default();
         }
         self.inquire(cx);
@@ -108,11 +108,10 @@ impl Releaser {
 
     /// Takes in hand the sequels that are due, if it is this server's turn.
     fn take_sequels(&mut self, cx: &Context) {
-        let ledger = cx.replica.ledger();
-        self.sequels_due_us = ledger.has_due_sequel().then(|| self.sequels_due_us.unwrap_or(cx.now_us()));
+        self.sequels_due_us = cx.has_due_sequel().then(|| self.sequels_due_us.unwrap_or(cx.now_us()));
         if self.sequels_due_us.is_some_and(|it| cx.since(it) >= (turn(cx) - 1) * cx.config.request_timeout_us)
         {
-            ledger.sequels.due(&ledger.writers).for_each(|it| self.edits.add(it.bytes.clone()));
+            cx.due_sequels().for_each(|it| self.edits.add(it.clone()));
         }
     }
 

@@ -71,12 +71,19 @@ struct Sync {
     stage: Stage,
     /// The edits that the record must have, once they are known.
     unrecorded: Option<Reach>,
+    has_gone_back: bool,
 }
 
 impl Sync {
     fn new(cx: &Context, id: u64) -> Self {
         let own_seq = cx.replica.accepted().get(cx.stream);
-        Self { id, own_seq, stage: Stage::Fetching(Inquiry::new(cx.now_us())), unrecorded: None }
+        Self {
+            id,
+            own_seq,
+            stage: Stage::Fetching(Inquiry::new(cx.now_us())),
+            unrecorded: None,
+            has_gone_back: false,
+        }
     }
 
     fn is_done(&mut self, cx: &Context, record: Option<&Settlement>) -> bool {
@@ -89,9 +96,7 @@ impl Sync {
                     }
                     Stage::Releasing(ledger.vector.clone())
                 }
-                Stage::Releasing(batches)
-                    if ledger.deposits.has_any_in(batches) || ledger.has_due_sequel() =>
-                {
+                Stage::Releasing(batches) if ledger.deposits.has_any_in(batches) || cx.has_due_sequel() => {
                     return false;
                 }
                 Stage::Releasing(_) => {
@@ -106,6 +111,11 @@ impl Sync {
                         .is_some_and(|(it, edits)| !it.has_recorded(cx, edits))
                     {
                         return false;
+                    }
+                    // The cut has shown that some of those edits must be saved again.
+                    if !cx.owed.is_empty() && !std::mem::replace(&mut self.has_gone_back, true) {
+                        self.stage = Stage::Releasing(Vector::default());
+                        continue;
                     }
                     Stage::Trusting { until_audits: ledger.doubts.audits + 2 }
                 }

@@ -133,7 +133,7 @@ impl Server {
             settled: ledger.rulings.released.covers(&ledger.reach())
                 && !ledger.doubts.is_open
                 && ledger.deposits.is_empty()
-                && !ledger.has_due_sequel(),
+                && !self.cx.has_due_sequel(),
             awaits: self
                 .awaited_by_vote()
                 .or_else(|| self.awaited_by_probation())

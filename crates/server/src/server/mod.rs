@@ -383,6 +383,7 @@ impl Server {
             Finished::Compared { differed } => self.compared(differed),
             Finished::Progress(mut progress) => {
                 progress.place.fold(&cx.replica.ledger().rulings.seals);
+                cx.owed = std::mem::take(&mut progress.owed);
                 self.copies.recorded(cx, &mut progress);
                 self.settlement.progressed(cx, *progress)
             }

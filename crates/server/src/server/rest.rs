@@ -168,7 +168,7 @@ impl Server {
             && self.settlement.place().done.rulings == ledger.rulings.count
             && !ledger.doubts.is_open
             && ledger.deposits.is_empty()
-            && !ledger.has_due_sequel()
+            && !self.cx.has_due_sequel()
             && !self.is_damaged()
             && self.damage.is_none()
             && self.whole().is_ok()

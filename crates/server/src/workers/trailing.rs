@@ -100,6 +100,7 @@ pub(crate) struct Progress {
     pub inboxes: Inboxes,
     /// The writers whose inboxes have changed since the last `Progress`, if that is known.
     pub stirred: Option<BTreeSet<u64>>,
+    pub owed: Vec<(u64, Bytes)>,
 }
 
 /// There is room for the items in `upto` and not in `after`, and no going on without `starved`'s next.
@@ -218,6 +219,7 @@ impl Settler {
             recorded_us: self.recorded_us,
             inboxes: self.record.inboxes(self.recorded_us),
             stirred: None,
+            owed: self.trailing.owed().map(|(writer, it)| (writer.get(), Bytes::from_owner(it))).collect(),
         }
     }
 

@@ -87,6 +87,30 @@ fn two_edits_under_one_number_both_take_effect_everywhere_with_one_reload() {
     assert_eq!([honest[0], twins[0]].map(|it| cluster.copies[it].forked.clone()), [vec![], vec![FORKER]]);
 }
 
+/// Their microsecond has no room for them to move to.
+#[test]
+fn edits_that_claim_one_identity_both_take_effect_however_large_they_are() {
+    let mut cluster = Cluster::tuned(1, 1, |_| {});
+    cluster.raise();
+    let (honest, time_us) = (cluster.open(0), cluster.time_us());
+    for (seq, name) in [(1, "West"), (2, "East")] {
+        let request = Request::Batch(vec![create(name, 0), set(&format!("{name}.x"), 7)]);
+        let edit = loft_layout::Layout::new().author(Writer::from_random(FORKER), time_us, &request);
+        let mut edit = Edit { seq, ..edit.unwrap().edit };
+        edit.ops.resize(2_000_000, Op::Incidental);
+        let twin = twin(&mut cluster, 0);
+        cluster.send(twin, ToServer::Edits(vec![edit.encode().into()]));
+        cluster.run(SECOND / 10);
+    }
+    let shown = |it: &Cluster| ["West.x", "East.x"].map(|name| it.copies[honest].get(name));
+    cluster.sync(honest);
+    assert_eq!(shown(&cluster), [Some(7); 2]);
+    cluster.save(honest, Request::Batch(vec![set("West.x", 1), set("East.x", 2)]));
+    cluster.sync(honest);
+    cluster.assert_agreed(&[honest]);
+    assert_eq!((shown(&cluster), cluster.copies[honest].layout.shapes().count()), ([Some(1), Some(2)], 2));
+}
+
 #[test]
 fn edits_and_verdicts_that_were_built_on_either_side_survive() {
     let (cluster, honest, twins) = start(|_| {});

@@ -45,7 +45,7 @@ pub(crate) use self::companions::LateTies;
 pub use self::grave::{BuriedTie, Grave, Shape};
 pub(crate) use self::lines::Lines;
 pub(crate) use self::namings::Namings;
-pub(crate) use self::open::{Open, Rules, writes_in};
+pub(crate) use self::open::{Open, Rules, Write, writes_in};
 pub use self::provisional::{Change, Provisional};
 pub use self::reading::{holder, namesakes};
 pub(crate) use self::recorder::{Recorder, Timing};

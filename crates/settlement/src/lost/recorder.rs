@@ -1,6 +1,7 @@
 //! The rule as the trailing copy applies it. It is shown each edit before that is settled, and the layout after each cut.
 
 mod ending;
+mod vacating;
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -97,6 +98,8 @@ struct Cut {
     wrote_on_lines: BTreeMap<(Place, Writer), Priority>,
     /// The starts of its edits that will move, since a twin's claims the same identities.
     moving: BTreeSet<Priority>,
+    /// What those of an earlier step had named, if that rested on their verdicts. Each run has its edit's time.
+    withdrawn: Vec<(u64, RangeInclusive<Priority>)>,
     /// The shapes that it has deleted.
     deleted: Vec<Id>,
 }
@@ -121,6 +124,8 @@ pub(crate) struct Reading<'a> {
     named: Vec<(Priority, Place)>,
     /// Whether only a replay can tell if a name counts, since that or its write is out of order.
     pub needs_replay: bool,
+    /// What the annals must note, in case a name is [withdrawn](vacating).
+    pub given_up: Vec<(Priority, Write)>,
 }
 
 impl Recorder {
@@ -284,6 +289,7 @@ impl Recorder {
             self.open.take_echoes(edit, had, |run| always_counts(edit, run, rejected) || !*is_void);
             self.give_up_deleted(layout, edit, had);
         }
+        let mut given_up = self.at_stake(edit);
         self.open.displacer_had = had;
         let named = self.take_names(layout, edit, rejected);
         // If it has taken over from a colleague, the writes that it replaces may have been no sources.
@@ -292,7 +298,9 @@ impl Recorder {
         let restores = !self.cut.is_at_level_6() && loft_layout::restores_work(&edit.ops);
         self.open.take_writes(edit, self.cut.rules, sure);
         self.open.displacer_had = None;
-        for (first, last) in self.early.extract_if(here..=here.with_part(Priority::MAX_PART), |_, _| true) {
+        let early = self.early.extract_if(here..=here.with_part(Priority::MAX_PART), |_, _| true);
+        for (first, last) in Vec::from_iter(early) {
+            given_up.extend(self.named_early(first..=last));
             needs_replay |= !self.open.take_name(first..=last).is_empty() && !self.cut.is_at_level_6();
         }
         if self.cut.rules == Rules::Level8 {
@@ -305,7 +313,7 @@ impl Recorder {
         let own_names = edit.named().filter(|run| deletes && run.start().with_part(0) == here).collect();
         let unties = !deletes && !self.cut.is_at_level_6();
         let templates = edit.ops.iter().filter_map(template).collect();
-        Reading { own_names, templates, unties, sure, named, needs_replay }
+        Reading { own_names, templates, unties, sure, named, needs_replay, given_up }
     }
 
     /// Gives up the writes that show on the shapes which an edit deletes, if its author `had` their rulings. It names only sources.
@@ -425,19 +433,6 @@ impl Recorder {
         self.cut.overdue.note(edit);
         if self.cut.rules == Rules::Level8 {
             self.late_ties.note(edit, self.open.ruling);
-        }
-    }
-
-    /// Notes that an edit will be made again in this cut. Only the verdicts on its new place say whether its names count.
-    pub fn expect_move(&mut self, edit: &Edit) {
-        self.cut.moving.extend((self.cut.rules == Rules::Level8).then(|| edit.span().start));
-    }
-
-    /// Stops watching the writes of an edit that is about to be made again.
-    pub fn forget_writes(&mut self, edit: &Edit) {
-        let span = edit.span();
-        for writes in [&mut self.open, &mut self.aftermath.lost] {
-            writes.take_name(span.start..=span.end.with_part(span.end.part() - 1));
         }
     }
 

@@ -94,6 +94,9 @@ pub enum Work {
     Renamed { thing: Thing, from: String, to: String },
     /// A freeze that was rejected, so that its shapes can move.
     Unfrozen(Rejection),
+    /// Something that was removed since another edit claimed its identity, when its own had left the servers' past. A freeze
+    /// or a post has no piece. It needs level 8.
+    Ousted { name: String, piece: Option<Piece> },
 }
 
 /// The kinds of thing that have ids.
@@ -108,7 +111,11 @@ pub enum Thing {
 impl Entry {
     /// Its key.
     pub fn key(&self) -> Key {
-        if matches!(self.work, Work::Renamed { .. }) { Key::Name(self.id) } else { Key::Work(self.id) }
+        if matches!(self.work, Work::Renamed { .. } | Work::Ousted { .. }) {
+            Key::Name(self.id)
+        } else {
+            Key::Work(self.id)
+        }
     }
 
     /// Whose work it was.
@@ -125,7 +132,7 @@ impl Entry {
     pub fn shape(&self) -> Option<&Shape> {
         match &self.work {
             Work::Write { shape, .. } | Work::Tie { shape, .. } => Some(shape),
-            Work::Rejected { .. } | Work::Renamed { .. } | Work::Unfrozen(_) => None,
+            Work::Rejected { .. } | Work::Renamed { .. } | Work::Unfrozen(_) | Work::Ousted { .. } => None,
         }
     }
 
@@ -136,7 +143,7 @@ impl Entry {
             Work::Tie { piece, .. } | Work::Rejected { piece, .. } => {
                 piece.shapes().iter().map(|(_, handle)| handle.shape).collect()
             }
-            Work::Renamed { .. } | Work::Unfrozen(_) => Vec::new(),
+            Work::Renamed { .. } | Work::Unfrozen(_) | Work::Ousted { .. } => Vec::new(),
         }
     }
 
@@ -150,6 +157,7 @@ impl Entry {
             Work::Rejected { piece, rejection } => {
                 piece.clone().replacing(rejection.void.iter().map(|it| it.id).collect())
             }
+            Work::Ousted { piece, .. } => piece.clone()?,
             Work::Renamed { .. } | Work::Unfrozen(_) => return None,
         };
         Some(piece.for_entry(self.key()))
@@ -184,7 +192,7 @@ impl Entry {
             Work::Renamed { thing, to, .. } => {
                 reading::ids_of(layout, *thing, self.id).is_none_or(|(_, shown)| shown != *to)
             }
-            Work::Tie { .. } | Work::Rejected { .. } | Work::Unfrozen(_) => false,
+            Work::Tie { .. } | Work::Rejected { .. } | Work::Unfrozen(_) | Work::Ousted { .. } => false,
         }
     }
 }

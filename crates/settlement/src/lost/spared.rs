@@ -13,13 +13,16 @@ use crate::notes::place_of;
 
 /// Whether an edit could displace something only by definitions, and all of those are rejected.
 pub(super) fn is_void(edit: &Edit, rejected: &BTreeSet<Id>) -> bool {
+    only_defines(edit) && edit.definitions().all(|id| rejected.contains(&id))
+}
+
+/// Whether it could displace something only by definitions.
+pub(super) fn only_defines(edit: &Edit) -> bool {
     let displaces = |op: &Op| match op {
         Op::Write { field, .. } => !field.is_recorded_rank(),
         _ => matches!(op, Op::Delete { .. }),
     };
-    !edit.ops.iter().any(displaces)
-        && edit.definitions().next().is_some()
-        && edit.definitions().all(|id| rejected.contains(&id))
+    !edit.ops.iter().any(displaces) && edit.definitions().next().is_some()
 }
 
 /// Whether a name is its edit's own writer's word. A rejected freeze names what its owner had meant to keep.

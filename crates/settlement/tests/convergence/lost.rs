@@ -211,6 +211,7 @@ fn the_record_and_each_running_copy_come_to_the_plain_rule_however_the_edits_arr
                 Work::Tie { .. } => 1,
                 Work::Rejected { .. } | Work::Unfrozen(_) => 2,
                 Work::Renamed { .. } => 3,
+                Work::Ousted { .. } => unreachable!("no identity is shared here"),
             }] += 1;
             assert!(
                 entry.winner.is_some() || matches!(entry.work, Work::Rejected { .. } | Work::Unfrozen(_)),

@@ -1,4 +1,5 @@
-//! An identity that two edits claim is given to neither, unless the first had left the servers' past when the second came.
+//! An identity that two edits claim is given to neither. If the first had left the servers' past when the second came, what it
+//! made there is ousted. Before level 8 that stayed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,8 +16,15 @@ pub struct Placed {
     pub edits: Vec<Edit>,
     /// Those that had to move, as they were made.
     pub moved: Vec<Edit>,
-    /// The priorities at which the first to come kept its identities.
+    /// The priorities at which the first to come could not move.
     pub fixed: BTreeSet<Priority>,
+}
+
+impl Placed {
+    /// Whether two edits may have claimed an identity.
+    pub fn is_shared(&self, id: Id) -> bool {
+        self.fixed.contains(&id.with_part(0)) || self.moved.iter().any(|edit| edit.claim().contains(&id))
+    }
 }
 
 pub fn placed(history: &History, at_rest: &Layout, tally: &mut Tally) -> Checked<Placed> {

@@ -26,8 +26,9 @@ pub fn syncs_were_final(history: &History, at_rest: &Layout, tally: &mut Tally) 
     Ok(())
 }
 
-/// Every saved edit took effect, and none twice.
-pub fn all_kept(history: &History, at_rest: &Layout, tally: &mut Tally) -> Checked {
+/// Every saved edit took effect, and none twice. A receipt that was `ousted` shows that in its maker's inbox.
+pub fn all_kept(history: &History, at_rest: &Layout, ousted: &[String], tally: &mut Tally) -> Checked {
+    let count_marks = |layout, mark: &String| count_marks(layout, mark) + usize::from(ousted.contains(mark));
     for index in history.saved.ones().filter(|&index| !history.is_forged(index)) {
         let edit = &history.edits[index].edit;
         let has_it = at_rest.last_seq(edit.writer) >= edit.seq;

@@ -157,12 +157,15 @@ pub fn follow_the_rule(
     if entries.iter().any(|it| !is_one_edits(&it.entry.key())) {
         tally.path("an entry's key was that of two edits");
     }
+    for OpenEntry { entry, .. } in entries.iter().filter(|it| matches!(it.entry.work, Work::Ousted { .. })) {
+        tally.check("what could not be made again was ousted, and its maker told");
+        let has_cause = placed.fixed.contains(&entry.id.with_part(0));
+        ensure!(has_cause, Check::Inbox, "{entry:?} could have been made again");
+    }
     let (entries, further): (Vec<_>, Vec<_>) = entries.iter().partition(|it| it.reading() == 0);
     for OpenEntry { entry, grave, .. } in further {
         tally.path("work on a shared identity had an entry for each shape");
-        let is_shared = grave
-            .as_ref()
-            .is_some_and(|it| placed.moved.iter().any(|edit| edit.claim().contains(&it.shape.identity())));
+        let is_shared = grave.as_ref().is_some_and(|it| placed.is_shared(it.shape.identity()));
         ensure!(
             is_shared && !entry.sure,
             Check::Inbox,
@@ -255,7 +258,7 @@ pub fn follow_the_rule(
             tally.check("an entry had its shape's grave");
             let mut deleters = edits.iter().filter(|edit| edit.priority() == grave.deletion.with_part(0));
             let is_true = deleters.any(|edit| edit.ops.iter().any(|op| matches!(op, Op::Delete { .. })))
-                || placed.moved.iter().any(|edit| edit.claim().contains(&grave.shape.identity()));
+                || placed.is_shared(grave.shape.identity());
             ensure!(is_true && entry.winner.is_some(), Check::Inbox, "{entry:?} has the grave {grave:?}");
         }
         // A clone's edit may be saved without the one that made its shape.
@@ -355,8 +358,8 @@ mod tests {
 
     use super::*;
 
-    /// Ann's write is lost, and then named by a lock that is rejected. A twin's edit may claim its identity, before its cut or after.
-    fn assert_a_rejected_lock_closes_nothing(has_twin: bool, is_twin_late: bool) {
+    /// Ann's write is lost, and then named by a lock that is rejected. A twin's edit may claim its identity.
+    fn assert_a_rejected_lock_closes_nothing(has_twin: bool) {
         let set = |y| Request::Set { values: vec![("A.y".into(), Value::Number(y))] };
         let create =
             |name: &str| Request::Create { shape: name.into(), kind: "box".into(), values: Vec::new() };
@@ -371,36 +374,24 @@ mod tests {
 
         let requests = [lock].into_iter().chain(has_twin.then(|| create("B")));
         let twins = Vec::from_iter(requests.map(|it| layout.clone().author(cy, 40, &it).unwrap().edit));
-        let mut rows = Vec::new();
-        if is_twin_late {
-            trailing.add(twins[0].clone());
-            rows = trailing.cut(45, Some(Retention::ALL), &mut library).unwrap().rows;
-        }
         let id = loft_layout::model::places(&twins)[0].definitions().next().unwrap();
         let mut ruling = loft_layout::Ruling::default();
         ruling.verdicts.rejected.push(loft_layout::Rejection::forgotten(id, "c".into()));
         trailing.note(&ruling);
         twins.into_iter().for_each(|edit| trailing.add(edit));
-        rows.extend(trailing.cut(50, Some(Retention::ALL), &mut library).unwrap().rows);
+        let rows = trailing.cut(50, Some(Retention::ALL), &mut library).unwrap().rows;
         let closes = |row: &Row| matches!(row, Row::Named { first, .. } if first.writer() == ann);
         assert!(!rows.iter().any(closes), "her loss is closed");
     }
 
     #[test]
     fn a_rejected_lock_closes_no_loss() {
-        assert_a_rejected_lock_closes_nothing(false, false);
+        assert_a_rejected_lock_closes_nothing(false);
     }
 
     #[test]
     fn nor_does_one_that_shared_its_identity() {
-        assert_a_rejected_lock_closes_nothing(true, false);
-    }
-
-    /// A known issue.
-    #[test]
-    #[should_panic(expected = "her loss is closed")]
-    fn nor_does_one_that_was_accepted_before_its_twin_came() {
-        assert_a_rejected_lock_closes_nothing(true, true);
+        assert_a_rejected_lock_closes_nothing(true);
     }
 
     #[test]

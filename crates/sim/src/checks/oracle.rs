@@ -63,8 +63,11 @@ pub fn replay(
         .rulings
         .iter()
         .any(|it| it.decision.cut.as_ref().is_some_and(|cut| cut.level < Level::PLAIN_UNDOS));
-    let rules = [false, true].map(|buries_whole| Twins { fixed: placed.fixed.clone(), buries_whole });
-    let rules = &rules[..1 + usize::from(had_level_7 && !placed.moved.is_empty())];
+    let choices = |matters: bool| [false].into_iter().chain((had_level_7 && matters).then_some(true));
+    let rules = Vec::from_iter(choices(!placed.moved.is_empty()).flat_map(|buries_whole| {
+        let twins = move |first_keeps| Twins { fixed: placed.fixed.clone(), first_keeps, buries_whole };
+        choices(!placed.fixed.is_empty()).map(twins)
+    }));
     let replays =
         rules.iter().flat_map(|twins| forks::orders(edits.to_vec()).map(move |edits| (edits, twins)));
     let replays =

@@ -154,6 +154,9 @@ export function inbox(scope: string): [HTMLElement, HTMLElement] {
     const showing = (shape: string) =>
       button("Show", () => send("goTo", shape, true), { testid: "loss-show" });
     if (report.kind === "renamed") return [[], [report.thing === "shape" && showing(report.to)]];
+    const back = (verb: string, canRestore: boolean) =>
+      canRestore && canEdit() && button(verb, () => restore(report), { testid: "loss-take-back" });
+    if (report.kind === "ousted") return [[], [back("Bring it back", report.canRestore)]];
     if ("message" in report) return [[], []];
     if (report.kind === "rejected") {
       const explain = button("Show why", () => send("explain", report.entries[0]), { testid: "loss-show" });
@@ -163,11 +166,9 @@ export function inbox(scope: string): [HTMLElement, HTMLElement] {
     if (writer && !names.has(writer)) names.set(writer, findName(writer));
     if (writer) void names.get(writer)?.then((name) => fill(title, sentence(report, name)));
     const verb = deleted ? "Bring it back" : report.kind === "overridden" ? "Restore mine" : "Restore theirs";
-    const back =
-      report.canRestore && canEdit() && button(verb, () => restore(report), { testid: "loss-take-back" });
     return [
       [table(report), ...report.constraints.map((eq) => h("code", {}, eq))],
-      [shape !== null && !deleted && showing(shape), back],
+      [shape !== null && !deleted && showing(shape), back(verb, report.canRestore)],
     ];
   }
 

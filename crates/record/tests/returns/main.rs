@@ -1,5 +1,7 @@
 //! Work on shapes that are deleted and brought back.
 
+mod identities;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use loft_authoring::{Authoring, Restoring};

@@ -1,0 +1,63 @@
+# What cannot move
+
+**Problem.** Two edits that claim one identity [both move](an-identity-for-neither.md). Three cases were left, each with a test that was expected to fail.
+The first edit had left the annals, and kept its identity. It had been settled, and its names stayed in force though it was rejected in its new place. Or the edits were so large that no place was left.
+
+We looked for one refusal that would end all three, and there is none. Each side is a legal edit that a cut-off site must save, and no server need ever see both before it says `saved`.
+A limit on size would have to be near 100,000 ops for every server's side to fit, and an honest paste may have four million. So there are three rules, all of level 8. Only the chosen options were built.
+
+## The first has left the past
+
+| option | why not |
+|---|---|
+| Keep every making edit while anything that it made is alive | A second copy of the layout, on every server, against a modified client |
+| Rename the shapes where they stand | The annals name the old identity, so every replay would have to rename too |
+| Make them again from the layout as it is | The values then depend on the step at which the second came. The judge and the model could not agree with settlement |
+| Let the first keep it, and void only the edits that may have seen the second | An offline laptop may have, at any later time. The shape could never be edited again |
+| **Delete what stands in the second's claim, and tell its maker** | Chosen. A deletion commutes, any editor may make one, and the `ousted` entry has the piece that brings it back |
+
+The second moves as ever, and leaves graves for the work that meant it. It must move even if the first's shape has been deleted, or a stale write to that would land on it.
+Honest clones often share a time and must not move for that, so the trailing copy now keeps each remembered edit's claim beside its print. Where it remembers neither, an edit from before the horizon always moves.
+
+**What I had wrong.**
+
+- An ousted lock sprang back. The second edit was belated, so the replay took all within its span for its own work, and never had the lock. A burial from before the horizon now stays out of the annals.
+- The entry first had a key of work, which any colleague's name of that priority closes. It has a key of its own kind.
+- The ousting counted as a belated edit of that writer, and the simulator then took the first edit for belated too.
+
+## Names that are withdrawn
+
+An edit that only defines gives up a colleague's write if it is accepted. When it moves, those writes are watched again, unless an edit in the annals has named, replaced or restored them. Its new place is such an edit, if it is accepted there.
+
+My first version looked for the writes among the annals' edits. Seed 613 of settlement's own check then had a false notice: the write had been replaced in an earlier chapter, which a server need not have.
+So the chapter notes the watched and lost writes that such an edit takes, which is exact, and works for a write that is older than the annals. It costs one write's size for each that an honest definition names.
+
+Two bounds remain. A loss that was dismissed before the edit came is told once more. And a loss that 8 MiB of newer ones had pushed out of the trailing copy's memory is not noted, so it stays closed.
+
+## No place left
+
+A writer's microsecond has 16 million identities, and any number of edits can claim them.
+
+| option | why not |
+|---|---|
+| The first free place, as a last resort | It depends on order. The judge and settlement could give one place to different edits, which is the wrong landing again |
+| Move to an earlier time | The edit may name what was made a microsecond before |
+| Move to another writer, in settlement alone | Servers take no edit that names a writer which their ledger lacks |
+| Leave it out, and tell its author | Built first. It is honest, but the edit is still lost |
+| **Have a server save it again under a writer of its own** | Chosen |
+
+That had been turned down for needing a further stage in `sync`. Sequels have since brought the stage, so it is a list in the trailing checkpoint, which servers read as they do the ledger's.
+The writer follows from the edit without its start, so every server makes the same bytes. A `sync` that waits for the record goes back once if its cut has found such an edit. One that does not can end a moment before it shows.
+
+## In the simulator
+
+Of 1,500 forking seeds, none ousted anything: the modified client sends its sides at once. A build that was not kept had it send them seconds apart, with budgets of 2 to 4 KB.
+In 56 of its 300 seeds from 2001702000 an identity was claimed again after its edit had left the past. Eight failed at first.
+
+| seeds | cause |
+|---|---|
+| 2001702014, 2001702274 | The last two mistakes above, or a dismissed entry. They pass |
+| 2001702085, 2001702103, 2001702137, 2001702161, 2001702262 | A notice is missing or false. Not traced |
+| 2001702038 | A running copy's store did not load, after patches across the fork. Not traced |
+
+Those six also fail with the ousting switched off, and pass without the late sides. The five get as far as the inboxes, so their layouts equal the replay.
