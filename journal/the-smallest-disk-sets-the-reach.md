@@ -23,8 +23,6 @@ Each server asks for its free space once a second, off the log's lane.
 gestures had replaced, 143 MiB when the disk ran out, and only then dropped all but its few MiB. A cut's volumes are now held in memory until it is known which are kept. The record itself is unchanged.
 Those rows were also in memory until the cut's end, however long the partition had been: that server had 453 MiB, and its peers 140 afterwards. Past 128 MiB a cut now drops them, and the record its earlier ones, so that what is left has no gap.
 
-**Still possible.** A server that no arbiter has heard from, and that has the log for a cut that was made without it, works through that cut with the larger retention.
-
 ## Free space no longer drops the past
 
 The cost above was a wrong answer. With one disk nearly full for some seconds, every server dropped its volumes, and a laptop's edit from half a minute before left a freed shape at 0 where priority order gives 7.
@@ -42,3 +40,17 @@ A server that is behind does not know what the cluster keeps, and goes by its la
 **Cost.** A server whose disk stays full cannot make room by dropping the past. Its writes fail, and it steps aside until somebody frees space or lowers its budget.
 
 **Test.** `a_disk_that_something_else_fills_for_a_while_drops_nobodys_past`, with a restart, and with a lone server. The script for this issue used a small budget to stand for a full disk. The two now differ, so it stays for the edit from beyond the reach.
+
+## A cut that was made without it
+
+That left one case. A server is away at the heal, returns on a smaller disk, and has the log for a cut whose retention never counted it. It worked through that cut and overflowed, again at each start.
+
+| option | why not, or why |
+|---|---|
+| Keep only the newest volumes that fit, and lack the rest | My first plan, since a server may lack volumes anyway. But the end of a cut can read any volume of its own steps, to trace who won, and nothing says beforehand which |
+| Go by the budget, whatever is free | The smallest server would give up every cut that an overdue edit makes large, with room to spare |
+| **Stop in the cut when the disk is down to its margin, and count as stuck** | Built. It then takes over a peer's copy, as a server with no log does. The arbiter has heard of it by then, and already cuts when the past exceeds the least room, so no edit is needed |
+
+It stops only if the past is larger than the room that it reports, and a peer reports room for it. Otherwise a lone server on a disk that something else has filled would never settle, and so never trim its log. Nothing is dropped, so it goes on by itself if it gets space first.
+
+**Test.** `a_small_disk_that_no_arbiter_has_heard_of_…`, which overflowed without the rule. My first version of it passed either way: at level 8 the log is packed, and its flood was too small.

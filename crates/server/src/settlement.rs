@@ -2,7 +2,8 @@
 //!
 //! Reads run one window ahead of the trailing copy. When the log lacks what it needs, it is *stuck*, and reads from a
 //! peer's log. If no peer in reach has that, or only another site has, it takes over a trailing copy that is further on, with its
-//! volumes. If there is none, it waits: only an administrator can give up on the past.
+//! volumes. If there is none, it waits: only an administrator can give up on the past. It is stuck too while the volumes of
+//! the cut in hand would fill its disk.
 
 use std::sync::Arc;
 
@@ -198,7 +199,9 @@ impl Settlement {
         if !self.is_in_cut() && self.wants_checkpoint(cx, shelf) {
             return self.work(cx, TrailingTask::Save);
         }
-        let mut is_stuck = !self.is_current(cx) || self.progress.past.is_awaited;
+        let mut is_stuck = !self.is_current(cx)
+            || self.progress.past.is_awaited
+            || self.is_in_cut() && shelf.is_overrun_by(cx, self.progress.past.size_bytes);
         let mut choice = Choice::Nobody;
         if let Some(need) = self.need(cx).filter(|_| !is_stuck) {
             let mut here = cx.unreadable().reach(&need.after, &need.upto);

@@ -200,6 +200,16 @@ impl Shelf {
         self.capacity_bytes.is_none_or(|it| self.disk_bytes() + self.reserve_bytes(cx) <= it)
     }
 
+    /// Whether a cut that has come to so much of the past is about to fill the disk, though a peer has room for that. Then
+    /// the cut was made before this server's room was known.
+    pub fn is_overrun_by(&self, cx: &Context, past_bytes: u64) -> bool {
+        let has_room = |peer: usize| cx.peers[peer].volume_room_bytes >= Some(past_bytes);
+        let needed_bytes = self.disk_bytes() + self.reserve_bytes(cx) + cx.config.disk_margin_bytes;
+        self.capacity_bytes.is_some_and(|it| it < needed_bytes)
+            && self.volume_room_bytes(cx).is_some_and(|it| it < past_bytes)
+            && cx.config.peers().any(has_room)
+    }
+
     /// Past edits get half of what the checkpoints leave. The rest is for a log that must outlast a partition.
     fn share_of(&self, cx: &Context, budget_bytes: u64) -> u64 {
         budget_bytes.saturating_sub(self.reserve_bytes(cx)) / 2

@@ -294,3 +294,35 @@ fn a_log_that_is_packed_outlasts_a_cut_and_a_restart_and_its_heal_fills_no_disk(
     assert!(cluster.status(3).disk_bytes < DISK_BYTES / 8);
     heal((cluster, west));
 }
+
+/// It has the log for the heal's cut, whose volumes are larger than its disk.
+#[test]
+fn a_small_disk_that_no_arbiter_has_heard_of_is_not_filled_by_a_cut_that_was_made_without_it() {
+    let mut cluster = Cluster::tuned(3, 3, past_the_small_disks);
+    cluster.raise();
+    let (west, east) = link(&mut cluster, 0, 6);
+    cluster.isolate(&[6, 7, 8]);
+    cluster.save(west, remove("ab"));
+    cluster.save(east, set("A.x", 7));
+    cluster.step_us = SECOND / 10;
+    for step in 0..330 {
+        let values = vec![("C.label".into(), Value::Text(format!("{step:>8000}")))];
+        cluster.save(east, Request::Set { values });
+    }
+    cluster.step_us = STEP_US;
+    cluster.crash(7);
+    cluster.cut.clear();
+    cluster.sync(west);
+    cluster.until("the others have settled", |it| it.status(6).settled);
+    assert!(volume_bytes(&cluster, 6) > DISK_BYTES);
+
+    cluster.nodes[7].disk_bytes = Some(DISK_BYTES);
+    cluster.start(7);
+    cluster.until("it serves", |it| it.status(7).serving);
+    cluster.until("it is whole, with no further edit", |it| {
+        it.status(7).trailing_rulings >= it.status(0).trailing_rulings && it.status(7).unfinished.is_none()
+    });
+    let there = cluster.open(7);
+    cluster.assert_agreed(&[west, there]);
+    assert_eq!(cluster.copies[there].get("B.x"), Some(0));
+}
