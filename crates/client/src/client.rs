@@ -187,9 +187,12 @@ impl Client {
             }
         };
         let epoch = Instant::now();
+        let mut copy = copy.context("the client folder holds an unreadable edit")?;
+        let nodes = Nodes::new(nodes, cluster.version());
+        copy.name_nodes(nodes.names());
         let mut client = Client {
-            copy: copy.context("the client folder holds an unreadable edit")?,
-            nodes: Nodes::new(nodes, cluster.version()),
+            copy,
+            nodes,
             connector: Connector::new(cluster)?,
             sockets: Vec::new(),
             folder,
@@ -423,6 +426,7 @@ impl Client {
                 Event::Memo(_) => {}
                 Event::Nodes(list) => {
                     if let Some([relays, servers, far]) = self.nodes.learn(&list) {
+                        self.copy.name_nodes(self.nodes.names());
                         self.copy.set_nodes(self.now_us(), &relays, &servers, &far);
                         self.has_input = true;
                     }

@@ -19,6 +19,10 @@ impl Nodes {
         &self.known[index]
     }
 
+    pub fn names(&self) -> impl Iterator<Item = &str> {
+        self.known.iter().map(|node| node.name.as_str())
+    }
+
     /// The indices of the list's [ways in](NodeList::ways_in), if the list is news.
     pub fn learn(&mut self, list: &NodeList) -> Option<[Vec<usize>; 3]> {
         if list.version <= self.version {

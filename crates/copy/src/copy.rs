@@ -244,6 +244,11 @@ impl LocalCopy {
         self.online != Online::No
     }
 
+    /// Takes the names of all nodes, by the driver's indices. Its two connections then keep to different racks.
+    pub fn name_nodes(&mut self, names: impl IntoIterator<Item = impl AsRef<str>>) {
+        self.dialer.name_nodes(names);
+    }
+
     /// Chooses among these nodes from now on, by the driver's indices. A list without a server is ignored.
     pub fn set_nodes(&mut self, now_us: u64, relays: &[usize], servers: &[usize], far: &[usize]) {
         if servers.is_empty() {

@@ -4,12 +4,14 @@
 //! its servers, and then one server of another site. When one fails the next is tried at once. A copy comes back to a
 //! better kind of node by way of its second connection. A node counts as working only while no edit waits for it, or
 //! when it saves one. So a round goes on past nodes that merely answer.
+//! Relays' names say which racks they are in. A second connection, and each next relay, is in another if there is one.
 //! Two rules keep failover quick without reconnect storms:
 //! - Only after failing a whole round does it wait between attempts, and double its patience.
 //!   Patience wears off again while a connection works. In an outage the pause between rounds goes on growing.
 //! - A deadline takes two separate timers to pass. A copy that was itself stalled finds the first
 //!   one overdue, and has the time until the second to read what the server sent meanwhile.
 
+use loft_roster::rack_of;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
@@ -54,6 +56,8 @@ pub struct Dialer {
     far: Vec<usize>,
     /// Those that only a [widened](Self::widen) round comes to, last of all.
     pub(crate) reserves: Vec<usize>,
+    /// Each node's, as far as they are known.
+    racks: Vec<Option<String>>,
     /// This round.
     order: Vec<usize>,
     /// Its length before it was [widened](Self::widen).
@@ -94,6 +98,7 @@ impl Dialer {
             servers: (relays..near).collect(),
             far: (near..nodes).collect(),
             reserves: Vec::new(),
+            racks: Vec::new(),
             order: Vec::new(),
             round: 0,
             rounds: 0,
@@ -124,6 +129,23 @@ impl Dialer {
             in_use if self.has(in_use) => self.adopt(in_use, random),
             _ => self.start_round(None, random),
         }
+    }
+
+    /// Takes the name of every node, by index.
+    pub(crate) fn name_nodes(&mut self, names: impl IntoIterator<Item = impl AsRef<str>>) {
+        self.racks = names.into_iter().map(|name| rack_of(name.as_ref()).map(String::from)).collect();
+    }
+
+    /// Whether two nodes are known to be in one rack.
+    pub(crate) fn share_a_rack(&self, node: usize, other: usize) -> bool {
+        let rack = |node: usize| self.racks.get(node)?.as_ref();
+        rack(node).is_some() && rack(node) == rack(other)
+    }
+
+    /// Whether a second connection to a node would die with the first, and one to some other would not.
+    pub(crate) fn is_needlessly_close(&self, node: usize) -> bool {
+        let is_close = |node| self.share_a_rack(node, self.server());
+        is_close(node) && !self.relays.iter().all(|&other| is_close(other))
     }
 
     /// Whether a node is among those to choose from.
@@ -174,12 +196,16 @@ impl Dialer {
         self.order[self.current]
     }
 
-    /// A node for a second connection. It is the one to `avoid` only if there is no other.
+    /// A node for a second connection. It is the one to `avoid` only if there is no other. If it can be, it is in neither that
+    /// one's rack nor the first's.
     pub fn second(&self, avoid: Option<usize>, random: &mut impl Rng) -> Option<usize> {
         let at_home = self.servers.iter().filter(|_| self.is_far() && !self.relays.is_empty());
         let others = self.preferred().iter().chain(at_home).copied().filter(|&node| node != self.server());
         let (avoided, others): (Vec<_>, Vec<_>) = others.partition(|&node| Some(node) == avoid);
-        others.choose(random).or(avoided.first()).copied()
+        let is_apart =
+            |&node: &usize| !avoid.into_iter().chain([self.server()]).any(|it| self.share_a_rack(node, it));
+        let apart = Vec::from_iter(others.iter().copied().filter(is_apart));
+        apart.choose(random).or_else(|| others.choose(random)).or(avoided.first()).copied()
     }
 
     /// Whether a second connection has a choice of nodes.
@@ -334,11 +360,17 @@ impl Dialer {
 
     /// Draws a round. Of the site's nodes, the one that has just been used comes last, if at all.
     fn start_round(&mut self, last: Option<usize>, random: &mut impl Rng) {
-        let [relays, servers, far] = [&self.relays, &self.servers, &self.far].map(|nodes| {
+        let [mut relays, servers, far] = [&self.relays, &self.servers, &self.far].map(|nodes| {
             let mut nodes: Vec<usize> = nodes.iter().copied().filter(|&node| Some(node) != last).collect();
             nodes.shuffle(random);
             nodes
         });
+        for next in 0..relays.len().min(RELAYS_PER_ROUND) {
+            let is_apart =
+                |&node: &usize| !relays[..next].iter().chain(&last).any(|&it| self.share_a_rack(node, it));
+            let apart = relays[next..].iter().position(is_apart).unwrap_or(0);
+            relays.swap(next, next + apart);
+        }
         let again = last.filter(|last| {
             self.servers.contains(last) || self.relays.contains(last) && relays.len() < RELAYS_PER_ROUND
         });
@@ -384,6 +416,25 @@ mod tests {
             dialer.succeed(now_us);
             dialer.fail(now_us + SETTLED_US, &mut random);
             assert_eq!(dialer.server(), 1 - dead);
+        }
+    }
+
+    #[test]
+    fn the_next_relay_and_the_second_are_in_other_racks_while_there_are_any() {
+        for seed in 0..20 {
+            let (mut dialer, mut random) = dialer(9, seed);
+            dialer.name_nodes((0..9).map(|relay| format!("m{relay}.r1.k{}", relay / 3)));
+            dialer.adopt(4, &mut random);
+            let second = dialer.second(None, &mut random).unwrap();
+            let mut racks = [4, second, dialer.second(Some(second), &mut random).unwrap()].map(|it| it / 3);
+            racks.sort_unstable();
+            assert_eq!(racks, [0, 1, 2]);
+            assert_eq!(dialer.order[1] / 3 + dialer.order[2] / 3, 2);
+            assert!(dialer.order[1] / 3 != 1 && dialer.is_needlessly_close(5));
+            dialer.set_nodes(&[3, 4, 5], &[9], &[], &mut random);
+            assert!(
+                matches!(dialer.second(None, &mut random), Some(3 | 5)) && !dialer.is_needlessly_close(5)
+            );
         }
     }
 

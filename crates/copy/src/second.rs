@@ -13,6 +13,8 @@ use crate::{Action, Event, LocalCopy};
 
 /// With more than this in flight, sending it twice would take longer than waiting.
 pub(crate) const MAX_SPARE_BYTES: usize = 32 << 10;
+/// A second connection stays in the first's rack for so long at most. The other racks may be dead, and are then tried this often.
+const SAME_RACK_US: u64 = 5_000_000;
 
 impl LocalCopy {
     /// Acts on the second connection's messages. An error ends both.
@@ -99,6 +101,7 @@ impl LocalCopy {
             && !self.wants_to_move
             && let Some((node, is_first)) = self.relocation.take_due(now_us)
             && node != first.node
+            && (is_first || !self.dialer.is_needlessly_close(node))
         {
             self.close_second();
             (self.second, self.wants_to_move) = (Some(self.dial(now_us, node, true)), is_first);
@@ -129,6 +132,9 @@ impl LocalCopy {
             || first.is_outrun_by(second, now_us) && !(self.inbox.is_wanted() && self.syncs.is_repeated())
         {
             self.change_places(now_us);
+        } else if now_us >= second.dialled_us + SAME_RACK_US && self.dialer.is_needlessly_close(second.node) {
+            self.redial = Redial::avoiding(second.node);
+            self.close_second();
         }
     }
 

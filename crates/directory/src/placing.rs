@@ -146,6 +146,11 @@ impl<'a> Loads<'a> {
         (0..count).map_while(next).collect()
     }
 
+    /// Whether a machine is fit to take a relay that need not move.
+    pub fn can_take_relay(&self, machine: &str) -> bool {
+        self.health.report(machine).is_some() && self.is_sound(machine, RELAY)
+    }
+
     fn take_apart(&self, ranked: &mut Vec<&'a str>, peers: &[&str], need: Usage) -> Option<&'a str> {
         let rank = |it: &str| {
             (self.health.report(it).is_none(), !self.is_sound(it, need), self.directory.rack_mates(it, peers))

@@ -25,6 +25,10 @@ impl fmt::Display for CrowdedRack {
 }
 
 impl Directory {
+    pub(crate) fn rack(&self, machine: &str) -> Option<&str> {
+        self.racks.get(machine).map(String::as_str)
+    }
+
     /// How many others among these machines of a machine's site are in its rack.
     pub(crate) fn rack_mates(&self, machine: &str, among: &[&str]) -> usize {
         let Some(rack) = self.racks.get(machine) else { return 0 };

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use loft_roster::{Node, Request, Stage, machine_of};
+use loft_roster::{Node, Request, Stage, machine_of, rack_of};
 use serde::{Deserialize, Serialize};
 
 use crate::health::Health;
@@ -123,7 +123,7 @@ impl Relays {
                     health.is_dead(roster, site, machine, 0) || health.has_failed(machine, id, 0)
                 };
                 let fit = present.iter().filter(|it| may_stay(directory, layout, it) && !is_dead(it));
-                let mut chosen = Vec::from_iter(fit.map(|it| machine_of(&it.name)));
+                let (mut chosen, is_misnamed) = by_worth(directory, fit.copied());
                 // One goes at a time, so that no copy loses both its connections.
                 chosen.truncate(quota.count.max(present.len().saturating_sub(1)));
                 let (used, name) = (layout.machines(), &roster.sites[site]);
@@ -132,7 +132,18 @@ impl Relays {
                 free.sort_by_key(|machine| {
                     !plans.get(id).is_some_and(|last| last.iter().any(|it| it == machine))
                 });
-                let mut free = loads.apart(free, &chosen, quota.count.saturating_sub(chosen.len()), RELAY);
+                let lacking = quota.count.saturating_sub(chosen.len());
+                let mut free = loads.apart(free, &chosen, lacking.max(1), RELAY);
+                // A relay moves by way of one too many, after which the last goes.
+                if lacking == 0 {
+                    let is_steady = present.len() == quota.count && chosen.len() == quota.count;
+                    let mates = |it: &str| directory.rack_mates(it, &chosen[..chosen.len() - 1]);
+                    let is_better = |it: &str| is_misnamed || mates(it) < mates(chosen[chosen.len() - 1]);
+                    free.retain(|it| is_steady && loads.can_take_relay(it) && is_better(it));
+                    if is_steady && is_misnamed && free.is_empty() && chosen.len() > servers.max(2) {
+                        chosen.pop();
+                    }
+                }
                 // Copies prefer any relay to a server, so too few would make matters worse.
                 if chosen.len() + free.len() < servers.max(2) {
                     chosen.truncate(present.len().saturating_sub(1));
@@ -155,13 +166,28 @@ impl Relays {
         let missing = plan.iter().filter(|machine| roster.relay_on(machine).is_none());
         let surplus =
             roster.placed_relays().filter(|it| !plan.iter().any(|machine| machine == machine_of(&it.name)));
+        let name_on = |machine| roster.relay_name_on(machine, directory.rack(machine));
         let request = Request {
-            add_relays: missing.filter_map(|it| directory.node_on(it, roster.relay_name_on(it))).collect(),
+            add_relays: missing.filter_map(|it| directory.node_on(it, name_on(it))).collect(),
             remove: surplus.map(|it| it.name.clone()).collect(),
             ..Request::default()
         };
         (request != Request::default()).then_some(Request { version: Some(roster.version), ..request })
     }
+}
+
+/// The machines of some relays, and whether the last one's name has another rack than its machine. Any such come last, and
+/// before them those with the most earlier ones in their racks.
+fn by_worth<'a>(directory: &Directory, relays: impl Iterator<Item = &'a Node>) -> (Vec<&'a str>, bool) {
+    let (mut earlier, mut ranked) = (Vec::new(), Vec::new());
+    for relay in relays {
+        let machine = machine_of(&relay.name);
+        let is_misnamed = rack_of(&relay.name) != directory.rack(machine);
+        ranked.push(((is_misnamed, directory.rack_mates(machine, &earlier)), machine));
+        earlier.extend((!is_misnamed).then_some(machine));
+    }
+    ranked.sort_by_key(|(rank, _)| *rank);
+    (ranked.iter().map(|it| it.1).collect(), ranked.last().is_some_and(|((is_misnamed, _), _)| *is_misnamed))
 }
 
 /// A relay makes way for a server of its layout, since they would have one address.

@@ -10,6 +10,7 @@ mod certificates;
 mod changes;
 mod chaos;
 mod check;
+mod choosing;
 mod chosen;
 mod client;
 mod cluster;

@@ -1,29 +1,16 @@
 //! What the commands for releases, history and backups share: asking a server, and reading its answer.
 
-use std::cmp::Reverse;
-use std::time::Duration;
-
-use anyhow::{Result, anyhow, bail};
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
+use anyhow::{Result, bail};
 use loft_cluster::{ClusterFile, Node, Role};
 use loft_exchange::Caveat;
 use loft_link::reqwest::{RequestBuilder, Response};
 use loft_link::{Connector, Endpoint};
 use loft_node::NodeStatus;
 use serde_json::Value;
-use tokio::time::{Instant, timeout_at};
 
+use crate::choosing::{self, PROBE_TIMEOUT};
 use crate::waiting::Without;
 
-const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
-/// The next server is asked too if one has not answered by then.
-const PROBE_STAGGER: Duration = Duration::from_millis(200);
-/// A busy server is about so far behind. One that is further has the others asked too.
-const USUAL_LAG_BATCHES: u64 = 300;
-const USUAL_LAG_RULINGS: u64 = 30;
-/// Once one that serves has answered, the silent ones are waited for only so long.
-const PROBE_GRACE: Duration = Duration::from_millis(700);
 const SYNC_PATIENCE_MS: &str = "15000";
 
 /// Whom to ask.
@@ -91,40 +78,10 @@ impl Remote {
         cluster.nodes.retain(|node| !without.sites.contains(&node.site));
         let nodes =
             site.as_deref().map_or(Ok(Vec::from_iter(&cluster.nodes)), |site| cluster.nodes_at(site))?;
-        let (mut best, mut failure) = (None, anyhow!("the cluster file lists no server to ask"));
         let servers = Vec::from_iter(nodes.into_iter().filter(|node| node.role == Role::Server).cloned());
-        let mut servers = servers.into_iter().enumerate().peekable();
-        let (mut probes, mut deadline) = (FuturesUnordered::new(), None);
-        loop {
-            probes.extend(servers.next().map(|(place, node)| probe(cluster.clone(), place, node)));
-            let due = servers.peek().map(|_| Instant::now() + PROBE_STAGGER).or(deadline);
-            let (place, node, status) =
-                match timeout_at(due.unwrap_or(Instant::now() + 2 * PROBE_TIMEOUT), probes.next()).await {
-                    Ok(Some((place, node, Ok(status)))) => (place, node, status),
-                    Ok(Some((.., Err(error)))) => {
-                        failure = error;
-                        continue;
-                    }
-                    Err(_) if due != deadline => continue,
-                    _ => break,
-                };
-            let lag = status.server.as_ref().map_or(0, lag_of);
-            let fitness = (
-                !status.is_full,
-                status.server.map(|it| (it.serving, it.arbiter.is_some(), it.unfinished.is_none())),
-                Reverse(status.forgotten_us.filter(|_| is_for_history)),
-                Reverse(lag),
-            );
-            best.take_if(|(best, _)| (fitness, Reverse(place)) > *best);
-            best.get_or_insert(((fitness, Reverse(place)), node.name.clone()));
-            if fitness == (true, Some((true, true, true)), Reverse(None), Reverse(0)) {
-                break;
-            } else if fitness.0 && fitness.1.is_some_and(|(serves, ..)| serves) && !is_for_history {
-                deadline.get_or_insert(Instant::now() + PROBE_GRACE);
-            }
-        }
-        let (_, first) = best.ok_or(failure)?;
-        cluster.nodes.sort_by_key(|node| node.name != first);
+        let ask = |place: usize| probe(cluster.clone(), servers[place].clone());
+        let first = &servers[choosing::fittest(servers.len(), ask, is_for_history).await?].name;
+        cluster.nodes.sort_by_key(|node| node.name != *first);
         Ok(Remote { connector: Connector::new(&cluster)?, site })
     }
 
@@ -172,20 +129,9 @@ impl Remote {
     }
 }
 
-/// The batches and rulings that a server has yet to show or to settle, beyond those that are merely on their way.
-fn lag_of(server: &loft_server::Status) -> u64 {
-    let unsettled = server.visible.rulings.saturating_sub(server.trailing_rulings);
-    server.lag_batches.saturating_sub(USUAL_LAG_BATCHES) + unsettled.saturating_sub(USUAL_LAG_RULINGS)
-}
-
-/// Gives back the node and its place in the list.
-async fn probe(cluster: ClusterFile, place: usize, node: Node) -> (usize, Node, Result<NodeStatus>) {
-    let nodes = vec![node.clone()];
-    let status = async {
-        let only = Connector::new(&ClusterFile { nodes, ..cluster })?;
-        Ok(only.call(None, |node| node.get("status").timeout(PROBE_TIMEOUT)).await?.json().await?)
-    };
-    (place, node, status.await)
+async fn probe(cluster: ClusterFile, node: Node) -> Result<NodeStatus> {
+    let only = Connector::new(&ClusterFile { nodes: vec![node], ..cluster })?;
+    Ok(only.call(None, |node| node.get("status").timeout(PROBE_TIMEOUT)).await?.json().await?)
 }
 
 /// A server's error, with a command's own option for not waiting, or none, in place of the HTTP API's.
@@ -213,6 +159,8 @@ pub fn each(list: &Value) -> &[Value] {
 
 #[cfg(test)]
 mod tests {
+    use anyhow::anyhow;
+
     use super::*;
 
     #[test]

@@ -40,6 +40,11 @@ pub fn machine_of(server: &str) -> &str {
     server.split_once('.').map_or(server, |(machine, _)| machine)
 }
 
+/// The rack that a relay was placed in: its name, after any second dot. That is all that copies know of racks.
+pub fn rack_of(relay: &str) -> Option<&str> {
+    relay.splitn(3, '.').nth(2)
+}
+
 /// The version of the roster that first listed a server, if it was [named](Roster::name_on) after the one before.
 pub fn seated_at(server: &str) -> Option<u64> {
     server.split_once('.')?.1.parse::<u64>().ok()?.checked_add(1)
@@ -159,8 +164,8 @@ impl Roster {
     }
 
     /// The name of a new relay on a machine.
-    pub fn relay_name_on(&self, machine: &str) -> String {
-        format!("{machine}.r{}", self.version)
+    pub fn relay_name_on(&self, machine: &str, rack: Option<&str>) -> String {
+        format!("{machine}.r{}{}", self.version, rack.map_or(String::new(), |rack| format!(".{rack}")))
     }
 
     /// The relays that machines run. An administrator runs the rest.

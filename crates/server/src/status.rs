@@ -6,12 +6,13 @@ use serde::{Deserialize, Serialize};
 use crate::{Forks, LineStatus};
 
 /// Where a server is in its life.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
     /// It has stopped until it is needed.
     Resting,
     /// It has started, and does not yet acknowledge, serve or vote.
+    #[default]
     CatchingUp,
     /// It has caught up.
     Member,
@@ -22,7 +23,7 @@ pub enum Role {
 }
 
 /// What [`Server::status`](crate::Server::status) returns. Vectors are compact.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
     /// Where it is in its life.
     pub role: Role,

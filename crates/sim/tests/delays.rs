@@ -43,6 +43,15 @@ fn a_slow_or_lost_server_and_a_lost_packet_cost_a_few_milliseconds() {
 }
 
 #[test]
+fn a_racks_death_delays_no_copy_of_a_relay() {
+    for relays in [6, 12] {
+        let delays = measure(Setting { relays, copies: 150, seconds: 2, ..DIRECT }, Trouble::RackDown);
+        let slowest_us = delays.within_us(1_000).max(delays.saving_us);
+        assert!(slowest_us < 100 * MS, "with {relays} relays: {slowest_us}");
+    }
+}
+
+#[test]
 fn a_lone_edit_needs_no_other_traffic_to_get_round_a_server_that_stands_still() {
     let slowest_us = |single| {
         measure(Setting { rate: 10, seconds: 20, single, ..DIRECT }, Trouble::Stalls).within_us(1_000)

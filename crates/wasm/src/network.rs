@@ -59,6 +59,12 @@ impl Session {
         self.copy.copy.open_offline();
     }
 
+    /// Takes the names of all nodes, by the page's indices.
+    #[wasm_bindgen(js_name = nameNodes)]
+    pub fn name_nodes(&mut self, names: Vec<String>) {
+        self.copy.copy.name_nodes(names);
+    }
+
     /// Chooses among these nodes from now on, by the page's indices.
     #[wasm_bindgen(js_name = setNodes)]
     pub fn set_nodes(&mut self, now: f64, relays: &[usize], servers: &[usize], far: &[usize]) {

@@ -87,6 +87,7 @@ export class Connection {
   ) {
     this.nodes = new Nodes(start);
     this.nodes.onChange = () => this.chooseNodes();
+    session.nameNodes(this.nodes.names());
     if (start.gateway !== null) this.chooseNodes();
     this.paused = start.isOffline;
     if (start.isOffline) session.openOffline();
@@ -212,6 +213,7 @@ export class Connection {
 
   private chooseNodes(): void {
     const [relays, servers, far] = this.nodes.ways().map((indices) => Uint32Array.from(indices));
+    this.session.nameNodes(this.nodes.names());
     this.session.setNodes(performance.now(), relays, servers, far);
     tell(
       "origins",

@@ -76,6 +76,7 @@ declare module "loft-wasm" {
     hasOwnToKeep(): boolean;
     isDepositing(): boolean;
     send(now: number): void;
+    nameNodes(names: string[]): void;
     setNodes(now: number, relays: Uint32Array, servers: Uint32Array, far: Uint32Array): void;
     setOnline(online: boolean): void;
     openOffline(): void;

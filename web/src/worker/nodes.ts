@@ -25,6 +25,10 @@ export class Nodes {
     this.listed = [0, 1, 2].map((way) => [...nodes.keys()].filter((at) => wayOf(at) === way));
   }
 
+  names(): string[] {
+    return this.known.map(({ name }) => name);
+  }
+
   /** The indices of the relays, servers and far servers to dial. Behind a gateway, it and those that have answered. */
   ways(): number[][] {
     const { gateway } = this.start;

@@ -1,7 +1,7 @@
 //! A site's servers keep to different racks.
 
 use loft_directory::{Change, Usage};
-use loft_roster::{Stage, machine_of};
+use loft_roster::{Stage, machine_of, rack_of};
 use rand::Rng;
 
 use crate::world::{MINUTE_MS, World};
@@ -135,4 +135,33 @@ fn relays_are_spread_evenly_over_the_racks() {
     let mut racks = Vec::from_iter(world.relays("main").iter().map(|it| world.directory.racks[it].as_str()));
     racks.sort_unstable();
     assert_eq!(racks, ["r0", "r0", "r1", "r1", "r2", "r2"]);
+}
+
+/// How many of the first layout's relays say that they are in each rack.
+fn relays_by_rack(world: &World) -> [usize; 3] {
+    let relays = &world.layouts["main"].roster().relays;
+    ["r0", "r1", "r2"].map(|rack| relays.iter().filter(|it| rack_of(&it.name) == Some(rack)).count())
+}
+
+#[test]
+fn relays_take_their_racks_into_their_names_one_at_a_time_and_move_back_to_one_that_returns() {
+    let mut world = World::new(6, 3, 90);
+    world.run(2 * MINUTE_MS);
+    world.open_copies("main", "s1", 252, 3_000);
+    world.run(MINUTE_MS);
+    assert_eq!((world.relays("main").len(), relays_by_rack(&world)), (6, [0; 3]));
+    put_in_racks(&mut world, 10);
+    for _ in 0..300 {
+        world.run(1_000);
+        assert!((5..=7).contains(&world.relays("main").len()));
+    }
+    assert_eq!(relays_by_rack(&world), [2; 3]);
+    cut_power(&mut world, "s1", "r1", 20 * MINUTE_MS);
+    world.run(19 * MINUTE_MS);
+    assert_eq!(relays_by_rack(&world), [3, 0, 3]);
+    world.run(30 * MINUTE_MS);
+    assert_eq!(relays_by_rack(&world), [2; 3]);
+    let version = world.layouts["main"].roster().version;
+    world.run(10 * MINUTE_MS);
+    assert_eq!(world.layouts["main"].roster().version, version);
 }

@@ -94,7 +94,8 @@ impl Run {
         let mut config = loft_copy::Config::new("main", "secret", nodes.len(), me as u64);
         (config.relays, config.far) = (relays, self.setting.servers() - SITE_SIZE);
         (config.has_second, config.report_applied) = (!self.setting.single, true);
-        let copy = LocalCopy::new(config, Vec::new(), self.paths.now_us()).expect("there is no journal");
+        let mut copy = LocalCopy::new(config, Vec::new(), self.paths.now_us()).expect("there is no journal");
+        copy.name_nodes((0..relays).map(|it| format!("machine{it}.r1.rack{}", it % SITE_SIZE)));
         self.add(Role::Copy(Box::new(copy), nodes, me).into());
     }
 

@@ -44,6 +44,8 @@ pub enum Trouble {
     CutOff,
     /// Two servers of one site stand still for 4 s.
     SiteDown,
+    /// At each site, a rack with one server and every third relay stands still for 2 s.
+    RackDown,
 }
 
 /// One run.

@@ -7,7 +7,7 @@ use loft_copy::Link;
 use loft_server::{Done, Job, PeerMessage, Worker};
 use loft_wan::{Passage, Quality, Wan, spread};
 
-use super::{START_US, Setting, Trouble};
+use super::{SITE_SIZE, START_US, Setting, Trouble};
 use crate::dice::Dice;
 use crate::queue::{MS, Queue, SECOND};
 use crate::servers::EPOCH_US;
@@ -247,6 +247,11 @@ impl Paths {
                 second * SECOND..second * SECOND + STALL_US
             }
             Trouble::Hang if host < self.setting.sites => OUTAGE_US,
+            Trouble::RackDown
+                if host < self.first_copy && (host / self.setting.sites).is_multiple_of(SITE_SIZE) =>
+            {
+                OUTAGE_US
+            }
             Trouble::SiteDown if host == 0 || host == self.setting.sites => {
                 OUTAGE_US.start..OUTAGE_US.end + 2 * SECOND
             }
