@@ -61,3 +61,12 @@ In 56 of its 300 seeds from 2001702000 an identity was claimed again after its e
 | 2001702038 | A running copy's store did not load, after patches across the fork. Not traced |
 
 Those six also fail with the ousting switched off, and pass without the late sides. The five get as far as the inboxes, so their layouts equal the replay.
+
+Other changes then moved the seeds' paths, and six of 700 from 2001702000 failed.
+
+| seeds | what is known |
+|---|---|
+| 2001702542, 2001702608 | A notice is missing. The write was named by a definition on the first edit's shape, which was ousted later. By reading, the model never has that shape, so the fault may be the checker's |
+| 2001702327, 2001702412 | A notice is missing, for a write that a definition had named |
+| 2001702137 | A notice is false |
+| 2001702330 | A pipe's bore differs from the replay. It passes with the ousting switched off, so the keep of an ousted constraint is the first suspect |
