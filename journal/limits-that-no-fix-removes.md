@@ -53,6 +53,8 @@ So the servers must be able to give back any of n freely chosen numbers, and two
 
 This says that some reach must exist. It does not say that ours is the longest that a disk of its size could give.
 
+A second reading agreed: the count holds for any way of storing, and word for the author travels in snapshots and patches, so it waits for one who is away. Nobody else is told, and a release does not stop.
+
 ## One small import at two sites
 
 A cut-off site imports a small file and shows it at once, as 0.5.0's manual promises. It cannot tell whether the other side is doing the same, so both do. People may then move, tie and freeze either set.
@@ -63,9 +65,14 @@ Deleting or merging a set is wrong in the second run, and keeping both in silenc
 So the program asks. Each shape is a `double`, which stops a release until somebody deletes one set or accepts it. That now [holds after either set has been changed](bugs/things-that-only-looked-the-same.md).
 A large import differs because it is hidden until its verdict, so nobody has worked on it. Treating a small one so would keep it from a cut-off site until the heal.
 
+A second reading agreed: the two runs differ only in what people meant, and the list keeps both sets out of a release until one of them says.
+
 ## A stale mending among edits of level 7
 
-In 0.5.0, a mending can move a value that a colleague has frozen meanwhile, until its verdict. From a layout's first change at level 8 it [cannot](bugs/a-sweep-with-the-new-dice.md#a-stale-mending-moves-a-frozen-value), whichever program made the mending or the freeze.
+In 0.5.0, a mending can move a value that a colleague has frozen meanwhile, until its verdict. From the first change at level 8 that finds a freeze in the layout, it [cannot](bugs/a-sweep-with-the-new-dice.md#a-stale-mending-moves-a-frozen-value), whichever program made the mending or the freeze.
 
 Before that change, the layout is a set of edits and rulings that a copy of 0.5.0 can hold too, or have stored. Copies with the same edits show the same values, and what a release stored opens with the same values. So a new program must show the moved value there, with its breach.
 The only way out is a further edit. The upgrade could make one by itself, which would shorten the time and not end it, since a copy can get the mending first. We do not, because it would change the digest of a layout that nobody has touched.
+
+A second reading agreed for a layout with no edit of level 8, since a copy of 0.5.0 can hold the same edits. It did not for one whose edits of level 8 all found nothing frozen, before a freeze and a mending of level 7 came from offline.
+Any of those edits could have said `OneValue`, so that is a known issue: `nor_after_an_edit_at_level_8_that_found_nothing_frozen`. Saying it in every layout's first change should end it, and was not tried.

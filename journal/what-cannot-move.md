@@ -33,6 +33,7 @@ My first version looked for the writes among the annals' edits. Seed 613 of sett
 So the chapter notes the watched and lost writes that such an edit takes, which is exact, and works for a write that is older than the annals. It costs one write's size for each that an honest definition names.
 
 Two bounds remain. A loss that was dismissed before the edit came is told once more. And a loss that 8 MiB of newer ones had pushed out of the trailing copy's memory is not noted, so it stays closed.
+A second reading reproduced both. Nothing shows that they must stay, so they are known issues, with tests that are expected to fail.
 
 ## No place left
 
@@ -48,6 +49,7 @@ A writer's microsecond has 16 million identities, and any number of edits can cl
 
 That had been turned down for needing a further stage in `sync`. Sequels have since brought the stage, so it is a list in the trailing checkpoint, which servers read as they do the ledger's.
 The writer follows from the edit without its start, so every server makes the same bytes. A `sync` that waits for the record goes back once if its cut has found such an edit. One that does not can end a moment before it shows.
+That would break promise 6, so it is a known issue. Four runs of the scenario, with one site or three, did not show it.
 
 ## In the simulator
 

@@ -243,6 +243,27 @@ fn nor_does_one_that_was_made_at_level_7() {
     mend_late(with_an_input_lost_at_level_7(), None, true);
 }
 
+/// A known issue. An edit whose author sees no freeze does not say that it is of level 8.
+#[test]
+#[should_panic(expected = "the stale mending has moved it")]
+fn nor_after_an_edit_at_level_8_that_found_nothing_frozen() {
+    let (mut layout, mut late) = (with_an_input_lost_at_level_7(), Vec::new());
+    layout.authoring_at_level_7(true, |layout| {
+        late.push(layout.clone().author(Writer::from_random(3), 20, &mend()).unwrap().edit);
+        settle(layout, set("B.w"));
+        settle(layout, Request::Thaw { freeze: "aft".into() });
+        late.push(layout.clone().author(Writer::from_random(4), 30, &freeze("fore", "B")).unwrap().edit);
+    });
+    settle(&mut layout, create("C"));
+    layout.apply(&late[1]);
+    judge(&mut layout);
+    assert_eq!(layout.get("B.w"), Some(Value::Number(5_000)));
+    assert!(layout.shape("B").unwrap().is_frozen());
+    layout.apply(&late[0]);
+    layout.solve();
+    assert_eq!(layout.get("B.w"), Some(Value::Number(5_000)), "the stale mending has moved it");
+}
+
 /// Until the first edit at level 8, a layout is one that 0.5.0 could have, and must show what that shows.
 #[test]
 fn nor_where_the_freeze_was_too_once_anybody_has_edited_at_level_8() {

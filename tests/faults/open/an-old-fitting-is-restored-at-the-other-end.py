@@ -1,4 +1,4 @@
-"""A valve from before 0.6.0 that is restored onto a pipe which was mirrored meanwhile is at its other end. --control has no mirror."""
+"""A valve from before 0.6.0 is restored at the other end of a pipe whose mirror was not counted. --control has no mirror."""
 
 from loft import CONTROL, Cluster, Copy, need, sync
 

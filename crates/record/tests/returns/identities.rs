@@ -108,14 +108,23 @@ fn a_cut_of_level_7_leaves_the_identity_with_the_first() {
     assert!(yard.get("East.x").is_some() && yard.ousted().is_empty());
 }
 
-/// Ann's write is lost, and a lock names it. After `meanwhile`, the lock's twin comes. Returns what she is then told.
-fn told_after_a_lock_has_moved(is_rejected: bool, meanwhile: impl FnOnce(&mut Yard, &Layout)) -> Vec<i64> {
-    // Her write leaves the past, and the lock does not.
+/// Ann's write is lost. Returns a copy that has seen only hers.
+fn with_a_lost_write() -> (Yard, Layout) {
     let (mut yard, mut copy) = (Yard::forgetful(), Yard::new().copy());
     let write = yard.make(&mut copy, ANN, &set("A.y", 5));
     yard.edit(BEN, &set("A.y", 6));
     yard.cut([write]);
     assert_eq!(yard.lost_mm(ANN), [5]);
+    (yard, copy)
+}
+
+/// A lock names that write. After `meanwhile`, the lock's twin comes. Returns what she is then told.
+fn told_after_a_lock_has_moved(
+    (mut yard, copy): (Yard, Layout),
+    is_rejected: bool,
+    meanwhile: impl FnOnce(&mut Yard, &Layout),
+) -> Vec<i64> {
+    // Her write has left the past, and the lock does not.
     yard.keeps_no_past = false;
     let twins = yard.sides(&copy, [LOCK, &create("East")]).map(|it| it.0);
     yard.cut_and_restart([twins[0].clone()]);
@@ -131,8 +140,14 @@ fn told_after_a_lock_has_moved(is_rejected: bool, meanwhile: impl FnOnce(&mut Ya
 
 #[test]
 fn a_loss_opens_again_if_the_lock_that_closed_it_is_rejected_in_its_new_place() {
-    assert_eq!(told_after_a_lock_has_moved(true, |_, _| {}), [5]);
-    assert!(told_after_a_lock_has_moved(false, |_, _| {}).is_empty());
+    assert_eq!(told_after_a_lock_has_moved(with_a_lost_write(), true, |_, _| {}), [5]);
+    assert!(told_after_a_lock_has_moved(with_a_lost_write(), false, |_, _| {}).is_empty());
+}
+
+fn dismiss(yard: &mut Yard, copy: &Layout) {
+    let key = loft_layout::Key::Work(copy.shape("A").unwrap().attribute("y").unwrap().written());
+    let edit = yard.ask(&mut copy.clone(), ANN, &Request::Close { key, closing: Closing::DismissedByLoser });
+    yard.cut([edit]);
 }
 
 #[test]
@@ -145,13 +160,33 @@ fn it_stays_closed_if_something_else_has_ended_it_meanwhile() {
         let edit = yard.make(&mut Yard::new().copy(), ANN, &set("A.y", 8));
         yard.cut([edit]);
     };
-    let dismissed = |yard: &mut Yard, copy: &Layout| {
-        let key = loft_layout::Key::Work(copy.shape("A").unwrap().attribute("y").unwrap().written());
-        let edit =
-            yard.ask(&mut copy.clone(), ANN, &Request::Close { key, closing: Closing::DismissedByLoser });
-        yard.cut([edit]);
-    };
-    for meanwhile in [named, replaced, dismissed] {
-        assert!(!told_after_a_lock_has_moved(true, meanwhile).contains(&5));
+    for meanwhile in [named, replaced, dismiss] {
+        assert!(!told_after_a_lock_has_moved(with_a_lost_write(), true, meanwhile).contains(&5));
     }
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "it is told again")]
+fn or_if_it_was_dismissed_before_the_lock_came() {
+    let (mut yard, copy) = with_a_lost_write();
+    dismiss(&mut yard, &copy);
+    assert!(told_after_a_lock_has_moved((yard, copy), true, |_, _| {}).is_empty(), "it is told again");
+}
+
+/// A known issue. The trailing copy remembers only the newest lost writes.
+#[test]
+#[should_panic(expected = "it stays closed")]
+fn it_opens_again_however_much_has_been_lost_since() {
+    let (mut yard, copy) = with_a_lost_write();
+    let names = Vec::from_iter((0..10_000).map(|it| format!("S{it}")));
+    let creations = names.iter().map(|it| loft_formats::parse_edit(&create(it)).unwrap());
+    let made = yard.ask(&mut yard.copy(), BEN, &Request::Batch(creations.collect()));
+    yard.cut([made]);
+    let labels = [(CY, "x"), (BEN, "y")].map(|(user, letter)| {
+        let values = names.iter().map(|it| (format!("{it}.label"), Value::Text(letter.repeat(1_000))));
+        yard.ask(&mut yard.copy(), user, &Request::Set { values: values.collect() })
+    });
+    yard.cut(labels);
+    assert_eq!(told_after_a_lock_has_moved((yard, copy), true, |_, _| {}), [5], "it stays closed");
 }
