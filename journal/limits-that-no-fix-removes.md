@@ -35,7 +35,9 @@ bound that, but every patch and checkpoint carries them, so it changes three for
 Ann signs out at host A. Kari is signed in at host B, in another domain, and B has never answered this browser since, or is a proxy that no node knows by name. Take two histories: in one Kari used this browser, and in the other her own.
 The browser keeps the two hosts' storage apart, so A's page holds the same in both, and the cluster has had the same requests. To end Kari's token in the first is to end it in the second, and any viewer could then sign the whole yard out.
 
-Only a visit between the hosts tells the histories apart. One at each sign-in would miss the same hosts: A may be down then, or out of reach behind the proxy. So the page says which hosts it has reached, and visits a node's once that answers.
+Only a visit between the hosts tells the histories apart. So the page says which hosts it has reached, and visits a node's once that answers.
+
+This holds only if the browser could never reach both hosts at once. We first claimed that a visit at each sign-in would miss the same hosts, and a second reader showed that it need not. If A answered when Kari signed in, B's page could have left a slip for her there, even from behind a proxy. That case is a known issue.
 
 ## An edit from beyond the reach
 

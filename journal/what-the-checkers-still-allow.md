@@ -83,10 +83,12 @@ Checking clones at every change, in place of one in twenty, failed one forking s
 The feed then brought that very edit, which its layout skipped as a duplicate and it called saved. It stayed invisible until the mending. Now a copy that is parting from its twin
 notes such evidence, and reports it after the reload that ends the parting. Ignoring the evidence would have been simpler, but an edit whose values had been replaced would then be handed back though it is known to be saved.
 
-## Two checks that had grown loose
+## Checks that had grown loose
 
 **Overdue edits in a calm run** were compared as totals, so a laptop's excused edit that made its cut paid for another that did not. Now each edit that missed its cut needs its own excuse.
 Rulings only count those that missed a step. So that count is compared for each ruling, with the late edits of the cuts that it releases, all of which must then be excused.
 I first planted a fault in the arbiter, which gave one cut in eight no grace. Both checks caught it in the same 15 of 30 calm seeds, so it showed nothing, and was dropped. The test instead plants one overdue edit beside an excused one that is in time. The totals passed that. 200 calm seeds pass the narrower check.
+
+**The excuse for an untold write** whose author saw it go covered every settled write that an edit names, even where that name does not count, and any change of its sources. A second reader narrowed it: the edit must not name the write, must not have only rejected definitions, and must take the value away or displace a source of it.
 
 **Hidden checks** had been added to what a layout shows, since an answer without a site can have an import under way. A check that stayed hidden then looked right. The model now works out from its own curtains which are hidden, and pictures say so. The test plants a layout that has missed its curtain's verdict.

@@ -22,4 +22,4 @@ I first put it among what no program can know. A second reader objected that wai
 
 **Cost.** The first layout's first verdict needs eight servers of nine, or all of three, as after a power cut. Its `sync` needed all of them already. A later layout's needs a majority, unless a machine restarts between the founding and its server's first vote.
 
-**Tests.** `a_cluster_is_created_only_once`, and a scenario in the server's `restart.rs`. In the simulator, the machines of even seeds know that their first start is the first, and those of odd seeds do not.
+**Tests.** `a_cluster_is_created_only_once`, and a scenario in the server's `restart.rs`. In the simulator, the machines of even seeds know that their first start is the first, and those of odd seeds do not. In half of the even seeds some machines have forgotten, as after a restart.

@@ -107,3 +107,25 @@ Its seed 561 found an older false notice. A cut judges a name by the keeps that 
 **Still open.** A tie between the two that has been removed, made again or made later, or that scales or adds. And both cases before their ruling.
 For that an edit must carry its author's vector, and settlement must know each write's batch. By estimate that is 40 bytes or more for nine streams, which is more than a small edit. It could be left out only if the author knew that nothing unsettled lay beneath, and a copy knows neither the last cut's bound nor what a snapshot has covered.
 It was not built. This is a matter of cost, and no proof that it cannot be done.
+
+## Naming them only when they are there
+
+The case is rare, so an edit might name such writes only then. That needs the author to tell the case from an ordinary one, and a layout does not hold enough for that. This is from reading the code: nothing below was built or timed.
+
+- **One attribute.** A layout keeps one write of it. With Ana's beneath Ben's, or with another edit of hers in its place, Cy's shapes are the same.
+- **A group.** Ana's write is there, shows, and is no source. But so is every write that a tie took over without moving it, and every follower in a moved selection. Those have been named already, which a layout does not record. Naming all that look so would make ordinary edits as large as their groups.
+
+What is missing is the set of writes that are no sources, and that no edit has named. It is all but empty unless people have worked apart.
+
+| who keeps that set | covers | needs |
+|---|---|---|
+| Settlement, which has it, and sends it with rulings | Every settled case, with any ties | A place in snapshots and patches, and a way for an edit to find the members near it |
+| Each copy, as it merges | One attribute before its ruling | A note of each write that is covered unnamed, in single and bulk merges, and in patches |
+| A bit on each write, set by its name | Groups before their ruling | A new snapshot, and a walk of the group at each take-over |
+
+No row closes the issue alone, and none is impossible. Ties that scale and add now each have a test that is expected to fail.
+
+## A write that was its own companion
+
+The rule for groups made a true loss silent. A named write is listed as displaced before settlement judges the name. If the name did not count, and the value went later in the same cut, the write matched itself: it had moved as far, and was joined to itself.
+The checkers' new excuse covered just that. Once it was narrowed, seed 1001000007 failed within 400. A write that is watched again now takes none along, and goes with none. `a_write_whose_name_did_not_count_is_not_its_own_companion` failed without that.

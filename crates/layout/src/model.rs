@@ -13,7 +13,7 @@ use std::sync::Arc;
 use loft_solver::{Pin, Rank, Texts, Tier, reference};
 
 pub use self::lost::{Losses, losses};
-pub use self::names::{Names, was_seen_to_go};
+pub use self::names::Names;
 use crate::curtains::{CURTAIN, RAISED};
 use crate::equation::{Form, Rule, compile};
 use crate::twins::{MOST_MOVES, overlap};

@@ -419,6 +419,57 @@ fn one_that_brought_a_group_to_the_same_place_by_another_shape_is_lost_only_to_s
     }
 }
 
+/// A known issue.
+#[test]
+#[should_panic(expected = "a false notice")]
+fn nor_is_it_lost_through_a_tie_that_scales() {
+    assert_eq!(after_equal_places(&["c: B.x = 2 * A.x"], "B.x 2", CY, "B.x 8", true), NONE, "a false notice");
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "a false notice")]
+fn nor_is_it_lost_through_a_tie_that_adds() {
+    let ties = ["c: B.x = A.x + C.x", "lock: C.x := C.y + 5"];
+    assert_eq!(after_equal_places(&ties, "B.x 6", CY, "B.x 8", true), NONE, "a false notice");
+}
+
+/// Ben names her write by a tie that has gone, and then overwrites it. Her other write keeps her edit's ruling in mind.
+#[test]
+fn a_write_whose_name_did_not_count_is_not_its_own_companion() {
+    let mut office = Office::with(&[LINK]);
+    office.edit(ANA, "A.x 1; C.y 3");
+    office.settle();
+    office.edit(CY, "remove c");
+    office.edit(BEN, "B.x 9");
+    office.edit(BEN, "A.x 7");
+    assert_eq!(office.recorded(), ["Ana's A.x 1 to Ben"]);
+}
+
+/// Each of these writes shows on its author's copy, and the edit takes it away there.
+#[test]
+fn the_checkers_excuse_neither_a_named_write_nor_one_under_a_rejected_definition() {
+    let mut office = Office::with(&[LINK]);
+    let [anas, bens] = [(ANA, "A.x 1"), (BEN, "B.x 51")]
+        .map(|(who, words)| office.edit(who, words).parts().next().unwrap().0);
+    office.settle();
+    let before = office.people[CY].layout.clone();
+    let lock = office.edit(CY, "lock: A.x := 5");
+    let edits = Vec::from_iter(office.edits.iter().map(|it| it.0.clone()));
+    let excuses = |rulings: &[Ruling]| {
+        let names = loft_layout::model::Names::new(&edits, rulings, Vec::new());
+        [anas, bens].map(|write| names.was_seen_to_go(write, &lock, &before))
+    };
+    assert_eq!(excuses(&office.rulings), [true, false]);
+
+    office.people[CY].is_away = true;
+    office.edit(BEN, "first: A.x := 1");
+    office.settle();
+    office.people[CY].is_away = false;
+    office.settle();
+    assert_eq!(excuses(&office.rulings), [false, false]);
+}
+
 #[test]
 fn it_is_lost_to_somebody_who_saw_it_stay_since_they_lacked_the_tie() {
     for is_overdue in [false, true] {

@@ -155,6 +155,12 @@ macro_rules! note {
 }
 pub(crate) use note;
 
+/// None does in a cluster's first layout. All do in a later one, but for those that have restarted since its founding.
+fn knows_first_start(seed: u64, machine: usize) -> bool {
+    let has_restarted = seed % 4 == 2 && seed >> (2 + machine % 16) & 1 == 1;
+    seed.is_multiple_of(2) && !has_restarted
+}
+
 impl<'a> World<'a> {
     pub fn new(seed: u64, options: &'a Options) -> Self {
         let mut dice = Dice::new(seed);
@@ -176,7 +182,10 @@ impl<'a> World<'a> {
             have_all_left: false,
             administrator: Administrator::new(scenario.server.roster.clone()),
             machines: (0..scenario.servers())
-                .map(|_| Machine { knows_first_start: seed.is_multiple_of(2), ..Machine::new(&mut dice) })
+                .map(|at| Machine {
+                    knows_first_start: knows_first_start(seed, at),
+                    ..Machine::new(&mut dice)
+                })
                 .collect(),
             network: Network::whole(scenario.servers()),
             scenario,

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use loft_layout::{Edit, Layout, Priority, Value};
 use loft_solver::Attr;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use super::lines::halve;
@@ -55,9 +55,12 @@ fn motion(layout: &Layout, (shape, field): &Place, value: i64) -> Option<(Attr, 
 
 /// Stops watching the companions of the writes that a cut has displaced, among those that have `fallen` in a solved layout.
 pub(super) fn give_up(open: &mut Open, fallen: &[Priority], late: &LateTies, layout: &Layout) {
-    let displaced = std::mem::take(&mut open.displaced);
+    let mut displaced = std::mem::take(&mut open.displaced);
+    // One that is watched again was named in vain. It takes none along, and goes with none.
+    let is_spared = |it: &mut Displaced| open.get(it.at).is_some();
+    let spared = FxHashSet::from_iter(displaced.extract_if(.., is_spared).map(|it| it.at));
     let mut suspects = FxHashMap::<_, Vec<_>>::default();
-    for &at in fallen.iter().filter(|&&at| open.ruling_of(at) < open.ruling) {
+    for &at in fallen.iter().filter(|&&at| open.ruling_of(at) < open.ruling && !spared.contains(&at)) {
         let write = open.get(at).expect("it is open");
         if let Value::Number(value) = write.value
             && let Some((attr, motion)) = motion(layout, &write.place, value)

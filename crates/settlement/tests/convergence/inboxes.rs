@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use loft_authoring::Authoring;
-use loft_layout::model::{Names, losses, places, was_seen_to_go};
+use loft_layout::model::{Names, losses, places};
 use loft_layout::{
     Belated, Edit, Id, Key, Layout, Op, Priority, Request, Ruling, Subject, Value, Writer, attribute_name,
 };
@@ -231,7 +231,7 @@ impl Yard {
                 let saw_it_go = |(edit, layout): &(Edit, Layout)| {
                     edit.rulings_had() >= Some(ruling_of(id))
                         && self.settled.contains(edit)
-                        && was_seen_to_go(&placed, id, edit, layout)
+                        && names.was_seen_to_go(id, edit, layout)
                 };
                 names.gives_up(id)
                     || names.is_displaced_echo(&twins, id, ruling_of(id))

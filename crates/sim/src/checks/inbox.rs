@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use loft_copy::LocalCopy;
-use loft_layout::model::{Losses, Names, losses, was_seen_to_go};
+use loft_layout::model::{Losses, Names, losses};
 use loft_layout::{Edit, Id, Layout, Op, Writer, WrittenBy};
 use loft_record::{Inbox, OpenEntry, Record, Side};
 use loft_settlement::Library;
@@ -206,8 +206,7 @@ pub fn follow_the_rule(
             || names.is_displaced_echo(&placed.moved, id, ruling)
             || cut_at_level_7(history).any(|edit| names_it(&edit))
             || history.saved.ones().map(|it| &history.edits[it]).any(|Made { edit, after, .. }| {
-                edit.rulings_had() >= Some(ruling)
-                    && was_seen_to_go(&placed.edits, id, edit, &history.rebuild(after))
+                edit.rulings_had() >= Some(ruling) && names.was_seen_to_go(id, edit, &history.rebuild(after))
             })
     };
     let Losses { keys: mut lost, rewritten } = losses(&edits, at_rest, person_of);
