@@ -129,3 +129,10 @@ No row closes the issue alone, and none is impossible. Ties that scale and add n
 
 The rule for groups made a true loss silent. A named write is listed as displaced before settlement judges the name. If the name did not count, and the value went later in the same cut, the write matched itself: it had moved as far, and was joined to itself.
 The checkers' new excuse covered just that. Once it was narrowed, seed 1001000007 failed within 400. A write that is watched again now takes none along, and goes with none. `a_write_whose_name_did_not_count_is_not_its_own_companion` failed without that.
+
+## A ruling does not prove a twin
+
+In seed 3000500010 two edits had one number. A copy had the ruling that cut them, but not the second edit, and deleted a shape which that had moved. The move was given up unseen.
+No ruling now counts as proof of an edit whose number settlement has met before, nor of another with its time.
+
+**Still open.** The copy may have skipped the one that settlement met first. If their times differ, or the other is cut after the edit that gives it up, nothing doubts it. This is by reasoning, and no run has shown it.

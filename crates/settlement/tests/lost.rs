@@ -446,6 +446,20 @@ fn a_write_whose_name_did_not_count_is_not_its_own_companion() {
     assert_eq!(office.recorded(), ["Ana's A.x 1 to Ben"]);
 }
 
+#[test]
+fn a_ruling_does_not_show_that_a_copy_had_the_second_of_two_edits_with_one_number() {
+    let mut office = Office::with(&[]);
+    let mut clone = office.people[ANA].layout.clone();
+    office.edit(ANA, "B.x 1");
+    office.settle();
+    office.now_us += 1_000;
+    office.trailing.add(clone.author(writer(ANA), office.now_us, &request("A.x 1")).unwrap().edit);
+    office.settle();
+    office.edit(CY, "delete A");
+    office.settle();
+    assert_eq!(office.open.len(), 1, "nobody is told");
+}
+
 /// Each of these writes shows on its author's copy, and the edit takes it away there.
 #[test]
 fn the_checkers_excuse_neither_a_named_write_nor_one_under_a_rejected_definition() {

@@ -276,6 +276,11 @@ impl Open {
         echoes.into_iter().for_each(|echo| drop(self.remove(echo)));
     }
 
+    /// A copy skips the second of two edits with one number, so no ruling shows that it has had this one.
+    pub fn doubt(&mut self, edit: Priority) {
+        self.edits.entry(edit).and_modify(|it| it.ruling = u64::MAX);
+    }
+
     /// The ruling that has cut one of them.
     pub fn ruling_of(&self, write: Priority) -> u64 {
         self.edits[&write.with_part(0)].ruling

@@ -298,6 +298,9 @@ impl Recorder {
         let restores = !self.cut.is_at_level_6() && loft_layout::restores_work(&edit.ops);
         self.open.take_writes(edit, self.cut.rules, sure);
         self.open.displacer_had = None;
+        if self.cut.rules == Rules::Level8 && edit.seq <= layout.last_seq(edit.writer) {
+            self.open.doubt(here);
+        }
         let early = self.early.extract_if(here..=here.with_part(Priority::MAX_PART), |_, _| true);
         for (first, last) in Vec::from_iter(early) {
             given_up.extend(self.named_early(first..=last));
