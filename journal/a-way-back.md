@@ -36,6 +36,12 @@ A new run that gives up its own saved edits now goes the same way, where it wrot
 - My first plan kept a `sync` unanswered until the question was. A server that knows of a missing one does not answer that question, so it would have held up syncs that end today.
 - A tab first noted every name that had ended, so as not to hold it again. But a copy that the cluster had all of can lose that later, under the same name. Only one whose file the user has is noted.
 - A click on a download says nothing of whether the file was saved, so the user says so.
-- A tab that keeps no layout has nothing stored, so it holds itself once it is stranded. Before that, for ten seconds, a reload loses what only its memory has, as a crash would.
+- A tab that keeps no layout has nothing stored, so it holds itself once it is stranded. In the ten seconds before, it asks before it is left. Holding at the first refusal would store the layout of everybody who meets a node that lags, though they have not chosen that.
+
+## Another cluster
+
+A restored cluster has a new name, and its vectors say nothing of the earlier one's. A browser erased its copies twice over: when its token was refused as another cluster's, and when it opened the new one. A client's folder read its stored copy as damage, and replaced it.
+Now both hold them under the new cluster, as lost, and only then drop the old. Comparing digests would spare the file only where nobody had edited since the backup, so it is always given. It goes to the user with the same number, which a restore keeps. In a browser, others' copies wait for them.
+A token that a new secret has ended sounds the same, so it no longer erases a browser's copy, though that opens no more until its user signs in. A native client never erased for it.
 
 The simulator's desks do not hold, so only `copy/tests/transcripts/held.rs` and tests with real processes and browsers run this.

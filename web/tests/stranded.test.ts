@@ -2,10 +2,14 @@
 
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
-import type { Cluster } from "./harness/cluster";
-import { takeRescued } from "./harness/keeping";
+import { dirname, join } from "node:path";
+import type { News } from "../src/model/messages";
+import { Cluster } from "./harness/cluster";
+import { keep, takeRescued } from "./harness/keeping";
 import { box, scenario } from "./harness/scenario";
 import { becomes } from "./harness/wait";
+
+declare const loft: { latest: Partial<News> };
 
 const layout = [box("A", 450, 150), box("B", 700, 300)];
 
@@ -80,6 +84,65 @@ scenario(
     await ann.opened();
     await ann.has({ "Lost.x": null });
     assert.match(await takeRescued(ann), /"shape":"Lost"/);
+  },
+);
+
+scenario(
+  "a tab that keeps no layout asks before it is left, as soon as a node lacks what it shows",
+  { layout, people: 1 },
+  async ({ ann, cluster }) => {
+    const goBack = await cluster.keepState();
+    await saveLost(cluster);
+    await ann.sync();
+    // This notes whether the page would ask, at the first status with that cause.
+    await ann.page.evaluate(() => {
+      const look = setInterval(() => {
+        const { cause, state } = loft.latest.status ?? {};
+        if (!cause?.includes("lacks edits")) return;
+        clearInterval(look);
+        const asks = !dispatchEvent(new Event("beforeunload", { cancelable: true }));
+        document.body.dataset.asks = String(asks || (state === "stranded" && loft.latest.held));
+      }, 10);
+    });
+    await goBack();
+    assert.equal(await ann.page.locator("body[data-asks]").getAttribute("data-asks"), "true");
+    await ann.page.close();
+  },
+);
+
+scenario(
+  "a browser that finds a restored cluster at its address offers what it kept of the earlier one",
+  { layout, people: 1 },
+  async ({ ann, cluster }) => {
+    const backup = join(dirname(cluster.file), "before.loftbackup");
+    cluster.command("backup", "create", backup);
+    await saveLost(cluster);
+    await ann.sync();
+    await keep(ann);
+    await ann.page.goto("about:blank");
+    const [{ name, address }] = cluster.at(0);
+    await cluster.kill(name);
+    const shape = ["--sites", "1", "--servers", "1", "--port", address.split(":")[1]];
+    const restored = await Cluster.start([...shape, "--restore", backup]);
+    try {
+      await ann.page.goto(restored.urlAt(0).split("#")[0]);
+      await ann.says("sign-in-problem", /another cluster/);
+      await ann.page.goto("about:blank");
+      await ann.open(restored.urlAt(0));
+      await ann.says("rescued", /another cluster/);
+      const databases = () => ann.page.evaluate(() => indexedDB.databases());
+      await becomes(async () => (await databases()).some(({ name }) => name?.startsWith("kept-by-")), false);
+      await ann.page.reload();
+      await ann.opened();
+      await ann.has({ "A.x": 450, "Lost.x": null });
+      assert.match(await takeRescued(ann), /"shape":"Lost"/);
+      await ann.page.reload();
+      await becomes(() => ann.latest("rescued"), []);
+      await ann.page.close();
+    } finally {
+      await restored.stop();
+    }
+    await cluster.restart(name);
   },
 );
 

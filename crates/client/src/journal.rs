@@ -15,8 +15,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use loft_cluster::ClusterFile;
-use loft_copy::{Record, Store};
+use loft_copy::{Owner, Record, Store};
 use loft_durable::Replacement;
+
+use crate::stored::hold_earlier;
 
 const VERSION_LINE: &[u8] = b"loft client journal 2\n";
 /// Version 1 has no mark.
@@ -49,6 +51,11 @@ impl Journal {
                 Err(error) => return Err(error.into()),
             };
             Replacement::remove_abandoned(dir)?;
+            if let Some((layout, earlier)) = written_for(dir).filter(|it| it.1 != cluster.cluster) {
+                let from = Owner::new(&earlier, &layout, &cluster.secret);
+                hold_earlier(dir, from, Owner::new(&cluster.cluster, &cluster.layout, &cluster.secret))
+                    .context("it has another cluster's layout, and cannot hold that")?;
+            }
             let file = rewrite(dir, &owner, &records)?;
             // The folder's own entry must be as durable as what is in it.
             File::open(dir.join(".."))?.sync_all()?;
@@ -73,9 +80,15 @@ impl Journal {
 
 /// The layout of this cluster that a folder's journal was written for.
 pub(crate) fn layout_in(dir: &Path, cluster: &str) -> Option<String> {
+    written_for(dir).filter(|it| it.1 == cluster).map(|it| it.0)
+}
+
+/// The layout and the cluster.
+fn written_for(dir: &Path) -> Option<(String, String)> {
     let bytes = fs::read(dir.join("journal")).ok()?;
     let owner = str::from_utf8(first_entry(bytes.strip_prefix(VERSION_LINE)?.get(MARK_BYTES..)?)?).ok()?;
-    Some(owner.strip_prefix("layout ")?.strip_suffix(cluster)?.strip_suffix(" of cluster ")?.into())
+    let (layout, cluster) = owner.strip_prefix("layout ")?.split_once(" of cluster ")?;
+    Some((layout.into(), cluster.into()))
 }
 
 fn rewrite(dir: &Path, owner: &str, records: &[Record]) -> Result<File> {

@@ -59,6 +59,17 @@ pub fn erase_if_revoked(folder: &Path, cluster: &ClusterFile, refusal: &anyhow::
     }
 }
 
+/// Has a later cluster's owner hold all that a folder has of an earlier one's.
+pub(crate) fn hold_earlier(folder: &Path, earlier: Owner, later: Owner) -> io::Result<()> {
+    let (Stored { held, .. }, copy) = Stored::open(folder, earlier);
+    let (already, to) = (held.read(), HeldCopies::of(folder, later));
+    for it in copy.iter().flat_map(StoredCopy::all_held).chain(already.iter().cloned()) {
+        to.add(&it.for_later_cluster())?;
+    }
+    already.iter().for_each(|it| held.remove(it));
+    Ok(())
+}
+
 impl Stored {
     /// Reads what earlier runs left in a client folder, which must be locked.
     pub(crate) fn open(folder: &Path, owner: Owner) -> (Self, Option<StoredCopy>) {

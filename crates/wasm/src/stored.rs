@@ -80,6 +80,18 @@ impl HeldCopies {
     pub fn add(&mut self, held: &[u8]) {
         self.0.extend(Held::decode(held));
     }
+
+    /// Takes in all that some pieces showed.
+    #[wasm_bindgen(js_name = addStored)]
+    pub fn add_stored(&mut self, pieces: Pieces) {
+        self.0.extend(pieces.read().1.iter().flat_map(StoredCopy::all_held));
+    }
+
+    /// Takes one out, as the task of holding it for a later cluster.
+    #[wasm_bindgen(js_name = takeForLaterCluster)]
+    pub fn take_for_later_cluster(&mut self) -> Option<Task> {
+        Some(Task::hold(&self.0.pop()?.for_later_cluster()))
+    }
 }
 
 /// Gives a stored copy the image's layout, and says whether that is the right one.

@@ -22,6 +22,9 @@ export function heldName(owner: Omit<Owner, "secret">): string {
   return keptName(owner).replace(KEPT_PREFIX, HELD_PREFIX);
 }
 
+/** The start of the name of a held copy that is from an earlier cluster at this address. */
+export const EARLIER = "earlier-";
+
 /** The connection closes by itself when the database is to be erased. Without `create`, it fails if that has been. */
 export async function openKept(name: string, create = true): Promise<IDBDatabase> {
   const request = indexedDB.open(name, 1);

@@ -138,6 +138,8 @@ export type News = {
   held: boolean;
   /** The names of the held copies that have edits which the cluster has lost. */
   rescued: string[];
+  /** The name of an earlier cluster's database, all of whose copies are now held for this one. */
+  adopted: string;
   branches: Branches;
   /** How often the tab has gone to a branch, or left one. */
   moves: number;

@@ -120,9 +120,8 @@ async function open(): Promise<void> {
   const offline = new Offline(prefix);
   const isOffline = !release && offline.join();
   const kept = keptName({ cluster, layout, user: user.number });
-  const isObsolete = (name: string) =>
-    name.split("/")[1] === cluster ? !welcome.may_keep : name.split("/")[2] === layout;
-  void erase(isObsolete);
+  const isBanned = (name: string) => name.split("/")[1] === cluster || name.split("/")[2] === layout;
+  if (!welcome.may_keep) void erase(isBanned);
   const last = release ? undefined : lastView(kept);
   void last?.then((it) => it && showPicture(it.picture)).catch(() => {});
 

@@ -2,11 +2,20 @@
 
 import { HeldCopies, type Session } from "loft-wasm";
 import { committed, result } from "../model/database";
-import { heldName, NOTES, type Owner, openKept } from "../model/kept";
+import { heldName, keptName, NOTES, type Owner, openKept } from "../model/kept";
+import { gather, read } from "./kept";
 import { tell } from "./page";
 
 /** Without `bytes` the user has its file, and it only keeps the same copy from being held again. */
 type Note = { bytes?: Uint8Array; isLost?: boolean };
+
+async function notesIn(name: string): Promise<[string, Note][]> {
+  const database = await openKept(name, false);
+  const store = database.transaction(NOTES).objectStore(NOTES);
+  database.close();
+  const [names, notes] = await Promise.all([result(store.getAllKeys()), result(store.getAll())]);
+  return names.map((name, place) => [String(name), notes[place]]);
+}
 
 export class Holding {
   private readonly notes = new Map<string, Note>();
@@ -18,13 +27,34 @@ export class Holding {
 
   /** What cannot be read stays for a later tab. */
   async read(): Promise<void> {
-    try {
-      const database = await openKept(heldName(this.owner), false);
-      const store = database.transaction(NOTES).objectStore(NOTES);
-      database.close();
-      const [names, notes] = await Promise.all([result(store.getAllKeys()), result(store.getAll())]);
-      for (const [place, name] of names.entries()) this.notes.set(String(name), notes[place]);
-    } catch {}
+    for (const [name, note] of await notesIn(heldName(this.owner)).catch(() => []))
+      this.notes.set(name, note);
+  }
+
+  /** Holds what the user has of earlier clusters at this address. Nothing can say what this one lacks of that. */
+  async adoptEarlier(): Promise<void> {
+    for (const { name = "" } of await indexedDB.databases().catch(() => [])) {
+      const earlier = { ...this.owner, cluster: name.split("/")[1] };
+      if (earlier.cluster !== this.owner.cluster && [keptName(earlier), heldName(earlier)].includes(name))
+        await this.adopt(name, earlier).catch(() => {});
+    }
+  }
+
+  /** What fails stays for a later tab. What cannot be stored again is offered all the same. */
+  private async adopt(database: string, earlier: Owner): Promise<void> {
+    const copies = new HeldCopies();
+    if (database === keptName(earlier)) {
+      const opened = await openKept(database, false);
+      copies.addStored(gather(earlier, (await read(opened).finally(() => opened.close())).pieces));
+    } else for (const [, { bytes }] of await notesIn(database)) if (bytes) copies.add(bytes);
+    const writes = [];
+    for (let task = copies.takeForLaterCluster(); task; task = copies.takeForLaterCluster()) {
+      const { name, bytes } = task;
+      task.free();
+      if (!this.notes.has(name)) writes.push(this.write(name, { bytes, isLost: true }));
+    }
+    await Promise.all(writes).finally(() => this.offer());
+    tell("adopted", database);
   }
 
   /** Call it on a new session. */

@@ -19,6 +19,8 @@ declare module "loft-wasm" {
 
   export class HeldCopies {
     add(held: Uint8Array): void;
+    addStored(pieces: Pieces): void;
+    takeForLaterCluster(): Task | undefined;
   }
 
   export class Task {

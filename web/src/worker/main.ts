@@ -103,6 +103,7 @@ async function start(setup: Start): Promise<void> {
       frames.ready = true;
       frames.redraw();
       tell("ready", null);
+      if (!setup.release) void holding.adoptEarlier();
       connection.withheld = countLacking(session, withheld.splice(0));
       if (readWithheld) void watchEntries(session, readWithheld, (edits) => (connection.withheld = edits));
       if (store)

@@ -23,8 +23,8 @@ process.on("exit", () => {
 });
 
 /** Starts a program that ends with this one at the latest. */
-export function start([program, ...args]: string[]) {
-  const child = spawn(program, args);
+export function start([program, ...args]: string[], cwd?: string) {
+  const child = spawn(program, args, { cwd });
   let errors = "";
   child.stderr.on("data", (text) => {
     errors = (errors + text).slice(-4000);
@@ -187,7 +187,8 @@ export class Cluster {
   }
 
   async native(site: number, ...options: string[]): Promise<NativeCopy> {
-    const program = start([LOFT, "client", "--cluster", this.file, "--site", this.sites[site], ...options]);
+    const words = [LOFT, "client", "--cluster", this.file, "--site", this.sites[site], ...options];
+    const program = start(words, this.folder);
     this.programs.push(program);
     assert.equal(JSON.parse(await program.line()).event, "ready");
     return new NativeCopy(program, join(this.folder, "export.jsonl"));

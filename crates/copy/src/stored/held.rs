@@ -3,6 +3,8 @@
 //! A node that lacks some of a stored copy may only be behind, so the copy takes its layout and works on. But the stored one may
 //! be the last to have those edits, and is held before it is replaced. After a sync, a node says whether it has them. If not,
 //! they are lost, and the driver gives its user a file before it drops what is held.
+//!
+//! Another cluster, such as one that is restored from a backup, cannot say what it has of an **earlier** one's. So that counts as lost.
 
 use bytes::Bytes;
 use loft_layout::{Edit, Layout, Trace};
@@ -13,6 +15,9 @@ use super::{Keep, StoredCopy};
 use crate::copy::joined;
 use crate::receive::{edits_in, merge};
 use crate::{Action, Event, LocalCopy};
+
+/// The start of the name of an earlier cluster's.
+const EARLIER: &str = "earlier-";
 
 /// All that a copy showed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,7 +44,17 @@ impl Held {
         postcard::to_stdvec(self).expect("a vector takes any bytes")
     }
 
-    /// Twelve hexadecimal digits, which copies share if they have the same saved edits.
+    /// The same, for a later cluster's copy to hold.
+    pub fn for_later_cluster(self) -> Self {
+        let name = format!("{EARLIER}{}", &blake3::hash(&self.encode()).to_hex()[..12]);
+        if self.is_earlier() { self } else { Self { name, needs: Vector::default(), ..self } }
+    }
+
+    fn is_earlier(&self) -> bool {
+        self.name.starts_with(EARLIER)
+    }
+
+    /// It ends with twelve hexadecimal digits, which one cluster's copies share if they have the same saved edits.
     pub fn name(&self) -> &str {
         &self.name
     }
@@ -73,6 +88,11 @@ impl StoredCopy {
     /// The [name](Held::name) under which it would be held.
     pub fn name(&self) -> String {
         name_for(&joined(&self.end(), &self.needs()))
+    }
+
+    /// All that it and its [sides](super::sides) showed.
+    pub fn all_held(&self) -> Vec<Held> {
+        self.sides.iter().chain([self]).map(|it| it.held([])).collect()
     }
 
     fn held(&self, unsaved: impl IntoIterator<Item = Bytes>) -> Held {
@@ -170,6 +190,6 @@ impl LocalCopy {
     pub(crate) fn hear_of_held(&mut self, has_all: bool) {
         let name = self.connection().own.asked_about.take();
         let told = self.holding.held.extract_if(.., |it| Some(&it.name) == name.as_ref());
-        self.events.extend(told.map(|held| Event::Fate { held: Box::new(held), is_lost: !has_all }));
+        self.events.extend(told.map(|held| Event::Fate { is_lost: !has_all || held.is_earlier(), held: Box::new(held) }));
     }
 }

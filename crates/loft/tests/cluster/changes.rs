@@ -345,6 +345,25 @@ fn a_new_run_holds_a_colleagues_edit_while_its_site_is_away_and_puts_it_in_a_fil
 }
 
 #[test]
+fn a_run_that_finds_another_cluster_puts_the_earlier_ones_stored_copy_in_a_file() {
+    let [earlier, later] = [(); 2].map(|()| Cluster::start(&["--sites", "1", "--servers", "1"]));
+    let dir = earlier.dir().join("copy");
+    let run_on = |it: &Cluster| Copy::open_with(&it.path(), "a", &["--dir", dir.to_str().unwrap()]);
+    earlier.copy("a").save_box("Lost", 2);
+    let mut witness = run_on(&earlier);
+    witness.sync();
+    witness.end();
+
+    let mut witness = run_on(&later);
+    let rescued = std::fs::read_to_string(witness.hear("rescued")["path"].as_str().unwrap()).unwrap();
+    assert!(rescued.contains(r#""shape":"Lost""#), "{rescued}");
+    assert!(witness.get("Lost.x").is_null());
+    witness.end();
+    let mut names = std::fs::read_dir(&dir).unwrap().map(|it| it.unwrap().file_name().into_string().unwrap());
+    assert!(!names.any(|it| it.starts_with("held-")));
+}
+
+#[test]
 fn most_of_a_lone_sites_disks_refill_from_the_last_when_an_administrator_says_so() {
     let mut cluster = Cluster::start(&["--sites", "1"]);
     let mut administrator = Administrator::of(&cluster.path());

@@ -13,6 +13,9 @@ import { learnFrom, type Welcome } from "./session";
 const RETRY_MS = 500;
 const PATIENCE_MS = 3000;
 
+/** The refusals that do not say that a sign-in was ended. A restored cluster gives the last two. */
+const NOT_ENDED = /has expired|is another cluster's|the secret is wrong/;
+
 const pause = (ms: number) => new Promise((resolve) => setTimeout(resolve, ms));
 
 /** A test for the names of a user's stored copies of some layouts. */
@@ -31,7 +34,7 @@ export async function askWelcome(path = "nodes", headers = {}): Promise<Welcome>
   } catch (error) {
     if (error instanceof Refused && error.status === 401) {
       const old = forgetWelcomes(() => true);
-      if (old && !error.message.includes("has expired")) void erase(copiesOf(old, () => true));
+      if (old && !NOT_ENDED.test(error.message)) void erase(copiesOf(old, () => true));
     }
     const old = error instanceof Refused && error.status === 404 && rememberedWelcome();
     if (old) void eraseIfSaved(old, (it) => it === layout);

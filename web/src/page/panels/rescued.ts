@@ -1,8 +1,10 @@
 /** Offers what this browser showed of edits that the cluster has lost. It comes again at each load, until the user has the file. */
 
+import { EARLIER } from "../../model/kept";
 import { known } from "../access/session";
 import { h } from "../dom";
 import { download } from "../download";
+import { erase } from "../keeping";
 import { ask, on } from "../worker";
 import { button, openSheet } from "./dialog";
 
@@ -24,10 +26,19 @@ function offer(name: string): HTMLDialogElement {
     }
     done.disabled = false;
   };
+  const [title, cause] = name.startsWith(EARLIER)
+    ? [
+        "This is another cluster than before",
+        "This browser kept the layout of the earlier one. After a restore from a backup, it may be the last to have the changes since.",
+      ]
+    : [
+        "The cluster has lost edits",
+        "This browser showed changes that no site has any more. It may be the last to have them.",
+      ];
   return openSheet(
-    "The cluster has lost edits",
+    title,
     { testid: "rescued" },
-    h("p", {}, "This browser showed changes that no site has any more. It may be the last to have them."),
+    h("p", {}, cause),
     h("p", {}, "All that it showed is in a layout file, which it keeps until you say that you have it."),
     failure,
     h(
@@ -46,6 +57,7 @@ function offerFirst(): void {
 }
 
 export function offerRescued(): void {
+  on("adopted", (database) => void erase((name) => name === database));
   on("rescued", (names) => {
     const isNews = names.some((name) => !lost.includes(name));
     lost = names;

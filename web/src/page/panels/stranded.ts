@@ -6,7 +6,7 @@ import { download } from "../download";
 import { ask, latest, on, stopped } from "../worker";
 import { button, openSheet } from "./dialog";
 
-/** Whether the user has this copy, as it has been since it was stranded. */
+/** Whether the user has this copy, as it has been since a node last served it. */
 let hasFile = false;
 
 /** Needs no server. */
@@ -51,7 +51,11 @@ export function showStranded(): HTMLDialogElement {
 }
 
 let wasStranded = false;
-on("status", ({ state }) => {
+/** A node has lacked some of this copy, and none has served it since. */
+let isInDoubt = false;
+on("status", ({ state, cause, node }) => {
+  if (node !== null) [isInDoubt, hasFile] = [false, false];
+  else isInDoubt ||= state === "stranded" || cause.includes("lacks edits");
   if (state === "stranded" && !wasStranded) {
     hasFile = false;
     showStranded();
@@ -62,6 +66,6 @@ on("status", ({ state }) => {
 });
 
 addEventListener("beforeunload", (event) => {
-  if (wasStranded && "ready" in latest && !hasFile && !latest.held && !stopped.aborted)
-    event.preventDefault();
+  const isSafe = hasFile || latest.held || (latest.kept && !wasStranded);
+  if (isInDoubt && "ready" in latest && !isSafe && !stopped.aborted) event.preventDefault();
 });
