@@ -62,6 +62,22 @@ The hosts that are still to be visited are now kept by the browser, and not by t
 
 **Tests.** "a sign-out that finds no arbiter says so, and is made once there is one", and "a sign-out names a host that is down, and reaches it once it is back".
 
+## Somebody else, at a host that cannot be visited
+
+The page that signs out knows nothing of them. So a new sign-in visits each unrelated host of a node, and leaves **word** there: its slip, and its own host. A sign-out, and each page that it visits, hands in the slips of the hosts that it has not reached, and drops the rest. Two proxies thus meet at a node.
+
+| option | verdict |
+|---|---|
+| Word in local storage | One visit does for a domain, and the sign-out may be at another port or host of it |
+| **Word in a cookie** | Chosen. Other programs in that domain can read it, and can sign its user out once |
+| Ask each host first whether it is this cluster's | Built and dropped: a node lets no proxy's page read its answers, unless `--origin` names that |
+| Have a visited page send its own word back | It would give slips to whatever address a link names |
+| Link the hosts' random ids in the register | Not built. It works both ways and needs no address, but each sign-in would need the arbiter |
+
+**Cost.** A new sign-in loads two pages for each unrelated domain or IP address, and waits 2 s if one is silent. A cluster in one domain, opened by that name, pays nothing.
+
+**Tests.** "a sign-out at a node ends somebody else's sign-in at a host that no node knows", and the same "at another such host".
+
 ## What is left
 
 Somebody else who is signed in only at a host that cannot be visited: see [limits that no fix removes](../limits-that-no-fix-removes.md#a-sign-out-and-a-host-that-it-cannot-visit).

@@ -377,6 +377,36 @@ scenario(
   },
 );
 
+for (const [where, host] of [
+  ["a node", "127.0.0.1"],
+  ["another such host", "other.localhost"],
+])
+  scenario(
+    `a sign-out at ${where} ends somebody else's sign-in at a host that no node knows`,
+    { layout },
+    async ({ ann, bob, cluster, openTab }) => {
+      const token = await addUser(cluster, "Kari", "editor");
+      const missed = pageAt(cluster, 1).replace("127.0.0.1", "localhost");
+      await openAs(bob, pageAt(cluster, 1), token);
+      const other = await openTab(0, `${missed}#secret=${token}&${VIEW}`);
+      await other.page.goto("about:blank");
+      await openAs(
+        ann,
+        pageAt(cluster, 2).replace("127.0.0.1", host),
+        await addUser(cluster, "Ann", "editor"),
+      );
+      await ann.choose("sign-out");
+      await ann.says("cover", /Sign in to main/);
+      await ann.says("unfinished-sign-out", /^$/);
+      await other.page.goto(missed);
+      await other.says("cover", /revoked/);
+      await bob.page.reload();
+      await bob.opened();
+      await bob.says("me", /Kari/);
+      await Promise.all([ann.page.close(), other.page.close()]);
+    },
+  );
+
 scenario(
   "a sign-out that finds no arbiter says so, and is made once there is one",
   { layout },

@@ -31,8 +31,10 @@ function fragment(): URLSearchParams {
   return new URLSearchParams(location.hash.slice(1));
 }
 
-/** The secret, invitation or sign-out that the address holds, if any, which it then no longer does. */
-export function takeFromAddress(name: "secret" | "invitation" | "signed-out"): string | null {
+/** The secret, invitation, sign-out or word of a sign-in that the address holds, if any, which it then no longer does. */
+export function takeFromAddress(
+  name: "secret" | "invitation" | "signed-out" | "reached" | "word",
+): string | null {
   const rest = fragment();
   const given = rest.get(name);
   if (given !== null) {

@@ -5,7 +5,7 @@ import "./double-click";
 import type { Rect } from "../model/calls";
 import { keptName } from "../model/kept";
 import type { Node } from "../model/messages";
-import { goRound } from "./access/round";
+import { goRound, leaveWord } from "./access/round";
 import { secret as ownSecret, settleSecrets } from "./access/secret";
 import { canComment, canEdit, known } from "./access/session";
 import { signIn, watchSignIn } from "./access/sign-in";
@@ -90,7 +90,7 @@ async function open(): Promise<void> {
   await Promise.all([recover(), settleSignOuts(), settleSecrets()]);
   if (await goRound()) return;
   const welcome = await signIn();
-  if (!welcome || (await offerLayouts())) return;
+  if (!welcome || (await leaveWord(welcome)) || (await offerLayouts())) return;
   // All that the browser stores goes by the address, so a layout must have only one.
   if (welcome.layout !== layout)
     return location.replace(`../${welcome.layout}/${location.search}${location.hash}`);

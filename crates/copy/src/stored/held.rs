@@ -190,6 +190,8 @@ impl LocalCopy {
     pub(crate) fn hear_of_held(&mut self, has_all: bool) {
         let name = self.connection().own.asked_about.take();
         let told = self.holding.held.extract_if(.., |it| Some(&it.name) == name.as_ref());
-        self.events.extend(told.map(|held| Event::Fate { is_lost: !has_all || held.is_earlier(), held: Box::new(held) }));
+        self.events.extend(
+            told.map(|held| Event::Fate { is_lost: !has_all || held.is_earlier(), held: Box::new(held) }),
+        );
     }
 }

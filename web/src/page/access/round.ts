@@ -1,18 +1,25 @@
 /**
  * Signing out at the cluster's other hosts. A browser lets unrelated ones, such as two IP addresses, share no cookie. So the
  * tab that signed out visits each that answers, and the page there steps back in the tab's history, which leads nowhere else.
- * One that does not answer is visited once it does.
+ * One that does not answer is visited once it does. A sign-in makes such a round too, to leave word.
  */
 
 import type { Node } from "../../model/messages";
 import { firstLayout, ownPath, takeFromAddress } from "../address";
-import { chooseSecret, settleSecrets } from "./secret";
+import { chooseSecret, noteTold, settleSecrets, toldHosts } from "./secret";
+import type { Welcome } from "./session";
 import { noteSignOut, settleSignOuts } from "./sign-outs";
+import { handInSlips } from "./slips";
+import { followWord, noteWord, type Word } from "./word";
 
 /** The pages that are still to be visited. */
 const ROUND = "loft/sign-out-round";
 /** With a page, it marks one that the browser has yet to visit, in this round or a later one. */
 const OWED = `loft/${firstLayout}/visit/`;
+/** The hosts that the last sign-out here has reached. */
+const REACHED = `loft/${firstLayout}/reached`;
+/** The pages at which this tab is to leave word. */
+const WORD_ROUND = "loft/word-round";
 const PATIENCE_MS = 2000;
 /** So many fit a request. */
 const MOST_HOSTS = 128;
@@ -44,6 +51,9 @@ export async function hostsInReach(nodes: Node[]): Promise<string[]> {
   return hostsReached(nodes, await answering(unrelatedPages(nodes).map(String)));
 }
 
+/** For the pages that the round visits, which follow the word that they have. */
+export const noteReached = (hosts: string[]) => localStorage.setItem(REACHED, hosts.join());
+
 /** Leaves the round for this tab's next load. */
 export function planRound(cluster: string, nodes: Node[]): void {
   const mark = new URLSearchParams({ "signed-out": cluster });
@@ -72,11 +82,16 @@ async function answering(pages: string[]): Promise<string[]> {
 
 /** Takes this page's part in a round, if it has one. Says whether the tab is leaving it. */
 export async function goRound(): Promise<boolean> {
-  const cluster = takeFromAddress("signed-out");
+  const [cluster, word] = [takeFromAddress("signed-out"), takeFromAddress("word")];
+  if (word !== null) noteWord(JSON.parse(word));
   if (cluster !== null) {
     noteSignOut(cluster);
     chooseSecret();
-    await Promise.all([settleSignOuts(), settleSecrets()]);
+    const reached = takeFromAddress("reached")?.split(",") ?? [];
+    followWord(cluster, [location.hostname, ...reached], ["sign-out/slip"]);
+    await Promise.all([settleSignOuts(), settleSecrets(), handInSlips()]);
+  }
+  if (cluster !== null || word !== null) {
     history.back();
     return history.length > 1;
   }
@@ -87,9 +102,36 @@ export async function goRound(): Promise<boolean> {
   sessionStorage.setItem(ROUND, JSON.stringify(rest));
   for (const page of owedPages())
     if (isRelated(hostOf(page), hostOf(next))) localStorage.removeItem(OWED + page);
+  return visit(`${next}&${new URLSearchParams({ reached: localStorage.getItem(REACHED) ?? "" })}`);
+}
+
+/**
+ * Leaves word at the next host that has none of this tab's sign-in, and says whether the tab is leaving. Only a new sign-in waits
+ * to hear which answer. One that answers later is visited at the tab's next load.
+ */
+export async function leaveWord({ cluster, nodes, user, slip }: Welcome): Promise<boolean> {
+  const told = toldHosts();
+  const lacksWord = (page: string) => !told?.some((host) => isRelated(hostOf(page), host));
+  const pages = unrelatedPages(nodes).map(String).filter(lacksWord);
+  const planned: string[] = JSON.parse(sessionStorage.getItem(WORD_ROUND) ?? "[]");
+  sessionStorage.removeItem(WORD_ROUND);
+  if (!slip || pages.length === 0) return false;
+  const plan = (pages: string[]) => sessionStorage.setItem(WORD_ROUND, JSON.stringify(pages));
+  const [next, ...rest] = await answering(pages.filter((page) => !told || planned.includes(page)));
+  noteTold([...(told ?? []), ...(next === undefined ? [] : [hostOf(next)])]);
+  if (next === undefined) {
+    void answering(pages).then(plan);
+    return false;
+  }
+  plan(rest);
+  const word: Word = { cluster, host: location.hostname, user: user.number, slip };
+  return visit(`${next}#${new URLSearchParams({ word: JSON.stringify(word) })}`);
+}
+
+async function visit(page: string): Promise<true> {
   // Until a page has loaded, the next takes its place in the history.
   if (document.readyState !== "complete") await new Promise((resolve) => addEventListener("load", resolve));
   addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
-  setTimeout(() => location.assign(next));
+  setTimeout(() => location.assign(page));
   return true;
 }

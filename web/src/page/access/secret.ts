@@ -89,6 +89,18 @@ export function slipFor(stored: string): string | undefined {
   return allWelcomes(WELCOMES).find(({ secret }) => secret === stored)?.welcome.slip;
 }
 
+const keyOfTold = () => `${keyOfUser()}/told`;
+
+/** The hosts that have word of the chosen secret, or nothing before the first try. */
+export function toldHosts(): string[] | undefined {
+  const { print, hosts } = JSON.parse(localStorage.getItem(keyOfTold()) ?? "{}");
+  return print === printOf(chosen) ? hosts : undefined;
+}
+
+export function noteTold(hosts: string[]): void {
+  change({ [keyOfTold()]: JSON.stringify({ print: printOf(chosen), hosts }) });
+}
+
 export function dropSecret(): void {
   chosen = "";
 }

@@ -12,7 +12,7 @@ import { cover, showCover } from "../panels/cover";
 import { button } from "../panels/dialog";
 import { keepEdits } from "../unsaved";
 import { ask, latest, stopWorker } from "../worker";
-import { hostsInReach, hostsReached, planRound } from "./round";
+import { hostsInReach, hostsReached, noteReached, planRound } from "./round";
 import {
   dropSecret,
   forgetSecretsEverywhere,
@@ -24,6 +24,7 @@ import {
 } from "./secret";
 import { settleSignOuts } from "./sign-outs";
 import { dropSlip, isEnded, keepSlip, TELLING_MS, tell } from "./slips";
+import { followWord } from "./word";
 
 const FAREWELL = "loft/farewell";
 const REACH = "loft/sign-out-reach";
@@ -106,16 +107,18 @@ export function signOut(): Promise<void> {
   return leave(() => tellCluster(forgotten));
 }
 
+const slipRoutes = () =>
+  ["", ...nodes.map(({ address }) => `//${address}${ownPath}`)].map((it) => `${it}sign-out/slip`);
+
 function keepSlips(forgotten: Forgotten, reached: string[]): void {
-  const routes = ["", ...nodes.map(({ address }) => `//${address}${ownPath}`)].map(
-    (it) => `${it}sign-out/slip`,
-  );
-  for (const slip of forgotten.values()) if (slip) keepSlip(slip, { reached, routes });
+  noteReached(reached);
+  for (const slip of forgotten.values()) if (slip) keepSlip(slip, { reached, routes: slipRoutes() });
 }
 
 async function tellCluster(forgotten: Forgotten): Promise<void> {
   const reached = await hostsInReach(nodes);
   keepSlips(forgotten, reached);
+  followWord(cluster, reached, slipRoutes());
   const isSeenTo = ([secret, slip]: [string, string | undefined]) =>
     tell("sign-out", secret, reached).then(
       () => {

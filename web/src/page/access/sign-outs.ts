@@ -28,18 +28,19 @@ export function lastSignOut(cluster: string): number {
 
 export function noteSignOut(cluster: string): void {
   const value = Math.max(Date.now(), lastSignOut(cluster) + 1);
-  setCookie(cluster, value);
+  setCookie(nameOf(cluster), value);
   flushed = note(DATABASE, LAST, { cluster, value });
 }
 
 /** Waits until the last sign-out is on disk, and brings it back if only the disk has it. */
 export async function settleSignOuts(): Promise<void> {
   const last = await (flushed ?? note<SignOut>(DATABASE, LAST));
-  if (last && last.value > lastSignOut(last.cluster)) setCookie(last.cluster, last.value);
+  if (last && last.value > lastSignOut(last.cluster)) setCookie(nameOf(last.cluster), last.value);
 }
 
-function setCookie(cluster: string, value: number): void {
-  const cookie = `${nameOf(cluster)}=${value}; path=/; max-age=${LIFETIME_S}; samesite=lax`;
+/** Sets one for this host and each domain above it. */
+export function setCookie(name: string, value: number | string, lifetimeS = LIFETIME_S): void {
+  const cookie = `${name}=${value}; path=/; max-age=${lifetimeS}; samesite=lax`;
   // The browser drops those for a public suffix, or for part of an IP address.
   const domains = location.hostname
     .split(".")
