@@ -80,4 +80,9 @@ The page that signs out knows nothing of them. So a new sign-in visits each unre
 
 ## What is left
 
-Somebody else who is signed in only at a host that cannot be visited: see [limits that no fix removes](../limits-that-no-fix-removes.md#a-sign-out-and-a-host-that-it-cannot-visit).
+Word goes one way, from a page that loads to a node's host. So Ann's sign-out at A misses Kari at B if B and every host that has her word are out of reach, until one of them is back, and:
+
+- A is a proxy, which B's page does not know, or
+- A was down whenever Kari's page loaded.
+
+If the browser reached A and B together at some other time, as when Ann signed in, a link both ways would have covered that. This is a known issue, and the register's link above is the likeliest fix. If it never did, [no fix removes it](../limits-that-no-fix-removes.md#a-sign-out-and-a-host-that-it-cannot-visit).
