@@ -66,9 +66,15 @@ Those six also fail with the ousting switched off, and pass without the late sid
 
 Other changes then moved the seeds' paths, and six of 700 from 2001702000 failed.
 
-| seeds | what is known |
+All six were faults of the checkers. With these two changes, the same 700 runs pass.
+
+| seeds | cause |
 |---|---|
-| 2001702542, 2001702608 | A notice is missing. The write was named by a definition on the first edit's shape, which was ousted later. By reading, the model never has that shape, so the fault may be the checker's |
-| 2001702327, 2001702412 | A notice is missing, for a write that a definition had named |
-| 2001702137 | A notice is false |
-| 2001702330 | A pipe's bore differs from the replay. It passes with the ousting switched off, so the keep of an ousted constraint is the first suspect |
+| 2001702330 | The first edit's tie had been removed after the horizon, and before the second edit came. The model ousted it at the horizon all the same, and so undid a move that it had made. Only what still stands is ousted. The model is now told what the cuts had ended |
+| The other five | The check of names replayed the first edit in a place to which it never moved, and as belated, since a ruling names only a time. So it had other ties than anybody saw. It now replays what the check of values does |
+
+The slow client is now a family of its own, from seed 2,450,000,000. Its checks ask that each ousted shape and constraint is told, where they had asked it only of receipts.
+An identity counts as shared only if it lies in a later edit's first claim, and no longer for its time alone.
+
+Its first seeds found two faults of the system. One was [a deletion before the corrections](bugs/equal-writes-gave-a-false-notice.md#nor-all-that-it-has-cut).
+In 2450003030 a review rejected a constraint after the last cut. Only a cut writes the record, and none was due, so the author's inbox lacked that until somebody's next edit. The arbiter now cuts if its trailing copy has rows to write.

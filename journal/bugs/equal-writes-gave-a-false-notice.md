@@ -133,6 +133,16 @@ The checkers' new excuse covered just that. Once it was narrowed, seed 100100000
 ## A ruling does not prove a twin
 
 In seed 3000500010 two edits had one number. A copy had the ruling that cut them, but not the second edit, and deleted a shape which that had moved. The move was given up unseen.
-No ruling now counts as proof of an edit whose number settlement has met before, nor of another with its time.
+Seed 2000003430 was the same. The first fix doubted only the edit that settlement met second, but a copy may have skipped either.
+Once settlement finds a fork, no ruling vouches for any of that writer's open writes. That is soon enough: whoever had the other side has dated their edit after it.
 
-**Still open.** The copy may have skipped the one that settlement met first. If their times differ, or the other is cut after the edit that gives it up, nothing doubts it. This is by reasoning, and no run has shown it.
+## Nor all that it has cut
+
+Two more seeds had a write deleted in silence by somebody who had never seen it. Both needed only honest clients.
+
+| seed | cause | fix |
+|---|---|---|
+| 2000003079 | A write that was cut at level 7 counted as cut by ruling 0, which everybody has. But a copy can be told of level 8 before it has the last cut of level 7 | Such writes count as cut by the ruling before the first cut of level 8. A checkpoint of level 7 cannot hold the true number |
+| 2452200225 | The deleter had the cut, but its corrections come in a later ruling. A second removal's keep still hid the write there | A deletion names every source that its author saw. So it no longer gives up one that is a source in the settled layout |
+
+All three fixes err towards a needless notice, of the kind that level 7 always gave.

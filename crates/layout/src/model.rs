@@ -13,7 +13,7 @@ use std::sync::Arc;
 use loft_solver::{Pin, Rank, Texts, Tier, reference};
 
 pub use self::lost::{Losses, losses};
-pub use self::names::Names;
+pub use self::names::{Names, Oustings};
 use crate::curtains::{CURTAIN, RAISED};
 use crate::equation::{Form, Rule, compile};
 use crate::twins::{MOST_MOVES, overlap};
@@ -438,10 +438,12 @@ fn word_on<'a>(edit: &Edit, rulings: &'a [Ruling]) -> Option<&'a Belated> {
 }
 
 /// How settlement has placed edits that claim one identity, where that does not follow from the edits.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Twins {
     /// The priorities at which the first had left the past, and so could not move.
     pub fixed: BTreeSet<Priority>,
+    /// What such an edit had made, and others had ended by the time that the second came. It is not ousted.
+    pub ended: BTreeSet<Id>,
     /// Whether it kept the identities that a later one claimed, as it did before level 8.
     pub first_keeps: bool,
     /// Whether all of a later one was applied before it moved, as it was before level 8.
@@ -500,7 +502,8 @@ fn play<'a>(
                 let place = places(makers).pop().expect("it is the last of them");
                 if place != *edit {
                     let (mut ousted, claim) = (makers[0].clone(), edit.claim());
-                    let spared = makers[0].parts().zip(&mut ousted.ops).filter(|it| !claim.contains(&it.0.0));
+                    let is_spared = |id: &Id| !claim.contains(id) || twins.ended.contains(id);
+                    let spared = makers[0].parts().zip(&mut ousted.ops).filter(|it| is_spared(&it.0.0));
                     spared.filter(|it| it.1.makes_something()).for_each(|it| *it.1 = Op::Incidental);
                     rejected.extend(ousted.parts().filter(|it| matches!(it.1, Op::Freeze(_))).map(|it| it.0));
                     steps.push((turn, ousted, true));

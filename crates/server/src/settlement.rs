@@ -69,6 +69,11 @@ impl Settlement {
         (cx.is_member() && self.is_current(cx) && has_settled).then_some(self.progress.past.size_bytes)
     }
 
+    /// Whether the record lacks something that only a cut can write, though every cut has been worked through.
+    pub fn needs_cut(&self, cx: &Context) -> bool {
+        self.progress.has_rows && self.is_current(cx)
+    }
+
     /// Whether it depends on peers for a part of the past.
     pub fn lacks_past(&self, cx: &Context, shelf: &Shelf) -> bool {
         self.is_stuck

@@ -82,6 +82,9 @@ pub(crate) struct Forked {
     /// Writers, each with the highest number under which it is known to have forked. It is no part of the state.
     #[serde(skip)]
     pub writers: BTreeMap<Writer, u64>,
+    /// The one that was last found to have, until that is taken.
+    #[serde(skip)]
+    pub latest: Option<Writer>,
     /// The numbers that writers have skipped in this cut, since a later step may bring those: each stretch's end by its start.
     #[serde(skip)]
     skipped: BTreeMap<(Writer, u64), u64>,
@@ -295,6 +298,7 @@ impl Forked {
     }
 
     fn note(&mut self, edit: &Edit) {
+        self.latest = Some(edit.writer);
         if self.writers.len() < MAX_WRITERS || self.writers.contains_key(&edit.writer) {
             let seq = self.writers.entry(edit.writer).or_default();
             *seq = edit.seq.max(*seq);

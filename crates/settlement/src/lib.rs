@@ -159,6 +159,11 @@ impl Trailing {
         self.progress.bound_us
     }
 
+    /// Whether the record lacks something until the next cut, such as a rejection that came after its edit was settled.
+    pub fn has_rows(&self) -> bool {
+        matches!(&self.watch, Watch::On(it) if it.has_rows())
+    }
+
     /// The settled layout.
     pub fn layout(&self) -> &Layout {
         &self.layout
@@ -423,7 +428,11 @@ impl Trailing {
                 true => ties.rivals_of(&edit),
                 false => Rivals::Fixed,
             };
-            for step in self.forked.admit(&self.layout, &self.annals, edit, rivals) {
+            let steps = self.forked.admit(&self.layout, &self.annals, edit, rivals);
+            if let (Some(writer), Some(recorder)) = (self.forked.latest.take(), self.watch.recorder()) {
+                recorder.note_fork(writer);
+            }
+            for step in steps {
                 match step {
                     Step::Apply(edit) => self.settle(&edit, &mut draft, has_past),
                     Step::Vacate(edit) => self.vacate(&edit, &mut draft),
@@ -443,6 +452,7 @@ impl Trailing {
             }
         }
         self.deferred.make_all(&mut self.layout);
+        self.watch.recorder().into_iter().for_each(|it| it.end_step());
         self.owed.0.retain(|&writer, _| self.layout.last_seq(writer) == 0);
         if draft.has_edits() {
             // After a fork, a definition may be rejected once it is settled. No replay must bring it back.

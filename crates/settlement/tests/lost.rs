@@ -956,3 +956,55 @@ fn after_a_snapshot_only_unsaved_work_is_told_provisionally() {
     provisional.look(&mut layout, 10);
     assert_eq!(Vec::from_iter(provisional.entries().map(describe)), ["Ana's B.x 1 to Ben"]);
 }
+
+#[test]
+fn no_ruling_shows_that_a_copy_had_either_side_of_a_fork() {
+    for is_settled_first in [false, true] {
+        let mut office = Office::with(&[]);
+        let clone = office.people[ANA].layout.clone().author(writer(ANA), 2_500, &request("A.x 5")).unwrap();
+        office.edit(ANA, "B.x 7");
+        if is_settled_first {
+            office.trailing.add(clone.edit.clone());
+            office.cut(Ruling::default());
+        }
+        office.settle();
+        office.trailing.add(clone.edit);
+        office.settle();
+        assert_eq!(office.people[BEN].layout.get("A.x"), Some(Value::Number(0)));
+        office.edit(BEN, "A.x 5");
+        office.edit(BEN, "A.x 9");
+        assert_eq!(office.recorded().len(), 1, "{is_settled_first}");
+    }
+}
+
+#[test]
+fn a_write_that_was_cut_at_level_7_is_not_given_up_by_one_who_lacked_that_ruling() {
+    let mut office = Office::default();
+    for (who, words) in [(CY, "make A"), (ANA, "A.x 5")] {
+        office.edit(who, words);
+        office.share();
+        office.trailing.settle_as_at_level_7();
+        office.cut(Ruling::default());
+        office.people[BEN].is_away = true;
+    }
+    office.edit(BEN, "A.x 5");
+    office.edit(BEN, "A.x 9");
+    office.people[BEN].is_away = false;
+    assert_eq!(office.recorded().len(), 1);
+}
+
+#[test]
+fn a_write_is_lost_to_a_deleter_who_had_its_cut_and_not_the_corrections_that_show_it() {
+    let mut office = Office::with(&["c: A.x := 9"]);
+    let edits = [(ANA, "remove c"), (ANA, "A.x 5"), (CY, "remove c")].map(|it| office.edit(it.0, it.1));
+    office.people[BEN].is_away = true;
+    office.settle();
+    let ben = &mut office.people[BEN];
+    edits.iter().for_each(|edit| _ = ben.layout.apply(edit));
+    ben.layout.solve();
+    (ben.rulings, ben.is_away) = (office.rulings.len(), false);
+    let shown = [&ben.layout, office.trailing.layout()].map(|it| it.get("A.x"));
+    assert_eq!(shown, [9_000, 5_000].map(|it| Some(Value::Number(it))));
+    office.edit(BEN, "delete A");
+    assert_eq!(office.recorded().len(), 1);
+}

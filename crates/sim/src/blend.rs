@@ -2,7 +2,7 @@
 
 use crate::changes::{FIRST_CHANGING_SEED, FIRST_RESEATING_SEED, reseats};
 use crate::dice::Dice;
-use crate::forker::FIRST_FORKING_SEED;
+use crate::forker::{FIRST_FORKING_SEED, FIRST_OUSTING_SEED};
 use crate::{freezes, imports, lapse, lines, missing, posts, rest, rings};
 
 /// Within each [`FIRST_CHANGING_SEED`] seeds, ten million from here on draw each feature at random.
@@ -23,7 +23,9 @@ pub fn every_family(place: u64) -> impl Iterator<Item = u64> + Send {
     ];
     let bases = [0, FIRST_CHANGING_SEED, FIRST_FORKING_SEED, FIRST_FORKING_SEED + FIRST_CHANGING_SEED];
     let changes = [missing::FIRST_MISSING_SEED, FIRST_RESEATING_SEED, lapse::FIRST_LAPSING_SEED];
-    let firsts = bases.into_iter().flat_map(move |base| features.map(|it| base + it)).chain(changes);
+    let ousting = [0, FIRST_CHANGING_SEED].map(|it| it + FIRST_FORKING_SEED + FIRST_OUSTING_SEED);
+    let firsts =
+        bases.into_iter().flat_map(move |base| features.map(|it| base + it)).chain(changes).chain(ousting);
     (place..).flat_map(move |place| firsts.clone().map(move |first| first + place))
 }
 

@@ -295,7 +295,7 @@ impl World<'_> {
         let placed = claims::placed(history, &expected, &mut self.tally)?;
         let verdicts = verdicts::final_and_complete(history, &placed, &expected, &mut self.tally)?;
         oracle::last_resort_had_cause(history)?;
-        oracle::settled(history, &placed, &expected, &mut self.tally)?;
+        let twins = oracle::settled(history, &placed, &expected, &mut self.tally)?;
         self.absences
             .answers
             .iter()
@@ -320,6 +320,6 @@ impl World<'_> {
         });
         files::all_kept(&Vec::from_iter(kept), &mut self.tally)?;
         self.check_imports(&expected)?;
-        self.check_inboxes(&placed, &expected)
+        self.check_inboxes(&placed, twins, &expected)
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use loft_layout::model::Twins;
 use loft_layout::{Layout, Op, Request};
 use loft_record::{Inbox, OpenEntry};
 use loft_server::Lane;
@@ -112,7 +113,7 @@ impl World<'_> {
         inboxes.iter().flat_map(Inbox::entries).filter_map(name).chain(dismissed.filter(is_gone)).collect()
     }
 
-    pub fn check_inboxes(&mut self, placed: &Placed, at_rest: &Layout) -> Checked {
+    pub fn check_inboxes(&mut self, placed: &Placed, twins: Twins, at_rest: &Layout) -> Checked {
         let users = BTreeSet::from_iter(self.history.edits.iter().map(|it| inbox::user_of(it.edit.writer)));
         let (first, present) = (self.present()[0], self.present());
         let record = |server: usize| {
@@ -140,7 +141,7 @@ impl World<'_> {
             shown.was_complete(&self.history, &entries, &mut self.tally)?;
             shown.is_open(&entries)?;
         }
-        inbox::follow_the_rule(&self.history, placed, at_rest, &entries, &mut self.tally)
+        inbox::follow_the_rule(&self.history, placed, twins, at_rest, &entries, &mut self.tally)
     }
 }
 

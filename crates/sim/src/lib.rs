@@ -60,7 +60,7 @@ use rayon::prelude::*;
 pub use blend::{FIRST_BLENDED_SEED, every_family};
 pub use changes::{FIRST_CHANGING_SEED, FIRST_RESEATING_SEED};
 pub use checks::{Check, Violation};
-pub use forker::FIRST_FORKING_SEED;
+pub use forker::{FIRST_FORKING_SEED, FIRST_OUSTING_SEED};
 pub use freezes::FIRST_FREEZING_SEED;
 pub use imports::FIRST_IMPORTING_SEED;
 pub use lapse::FIRST_LAPSING_SEED;

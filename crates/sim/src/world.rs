@@ -176,6 +176,9 @@ impl<'a> World<'a> {
         if seed >= FIRST_FORKING_SEED {
             scenario.server.reload_pause_us = dice.pick(&[0, 3 * SECOND]);
         }
+        if crate::forker::is_slow(seed) {
+            crate::forker::shorten_the_past(&mut dice, &mut scenario);
+        }
         let mut world = Self {
             upgrade_us: 0,
             lull_until_us: 0,
@@ -195,7 +198,7 @@ impl<'a> World<'a> {
             has_relays: has_relays(seed),
             posts: Vec::new(),
             has_forker: seed >= FIRST_FORKING_SEED,
-            forker: Forker::default(),
+            forker: Forker::of(seed),
             has_imports: blend.has_imports,
             has_freezes: blend.has_freezes,
             has_posts: blend.has_posts,

@@ -213,6 +213,14 @@ fn a_client_that_forks_leaves_every_copy_the_same_and_costs_others_no_edit() {
 }
 
 #[test]
+fn sides_that_come_seconds_apart_oust_what_has_left_the_past() {
+    let first = FIRST_FORKING_SEED + loft_sim::FIRST_OUSTING_SEED + FIRST_RELAYED_SEED;
+    let summary = passing((first..).take(120).chain((first + FIRST_CHANGING_SEED..).take(20)));
+    let check = "what could not be made again was ousted, and its maker told";
+    assert!(summary.tally.times(Section::Check, check) > 0);
+}
+
+#[test]
 fn servers_that_rest_and_wake_keep_every_promise() {
     for (kind, count) in [(0, 300), (FIRST_CHANGING_SEED, 60), (FIRST_FORKING_SEED, 60)] {
         let first = kind + loft_sim::FIRST_RESTING_SEED;

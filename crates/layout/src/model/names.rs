@@ -4,15 +4,25 @@ use std::cell::OnceCell;
 use std::collections::BTreeSet;
 
 use super::{Model, Twins, play, word_on};
-use crate::{Edit, Field, Id, Layout, Op, Priority, Ruling, Value, WrittenBy};
+use crate::{Belated, Edit, Field, Id, Layout, Op, Priority, Ruling, Value, WrittenBy};
 
 /// Some writes, each with the start of an edit that names it and after which it is still a source. Twins' edits share a priority.
 type Idle = BTreeSet<(Priority, Priority)>;
+
+/// The priorities at which an edit could not move for its twin. Its work was in force until that came.
+#[derive(Default)]
+pub struct Oustings<'a> {
+    /// How they were settled.
+    pub twins: Twins,
+    /// The edits there as they were made, each with word of it if it was belated.
+    pub made: Vec<(&'a Edit, Option<&'a Belated>)>,
+}
 
 /// The names in a run's edits.
 pub struct Names<'a> {
     edits: &'a [Edit],
     rulings: &'a [Ruling],
+    oustings: Oustings<'a>,
     idle: Idle,
     /// What had been settled before each cut with overdue edits.
     stages: Vec<(Vec<&'a Edit>, OnceCell<Idle>)>,
@@ -21,12 +31,24 @@ pub struct Names<'a> {
 impl<'a> Names<'a> {
     /// `cuts` has all that was settled by the end of each cut.
     pub fn new(edits: &'a [Edit], rulings: &'a [Ruling], cuts: Vec<Vec<&'a Edit>>) -> Self {
+        Self::with(edits, rulings, cuts, Oustings::default())
+    }
+
+    /// The same, where some edits could not move.
+    pub fn with(
+        edits: &'a [Edit],
+        rulings: &'a [Ruling],
+        cuts: Vec<Vec<&'a Edit>>,
+        oustings: Oustings<'a>,
+    ) -> Self {
         let is_amended = |pair: &&[Vec<&Edit>]| {
             let last = pair[0].iter().map(|it| it.priority()).max();
             pair[1].iter().filter(|it| Some(it.priority()) <= last).count() > pair[0].len()
         };
         let stages = cuts.windows(2).filter(is_amended).map(|pair| (pair[0].clone(), OnceCell::new()));
-        Self { edits, rulings, idle: idle_names(edits, rulings), stages: stages.collect() }
+        let others = edits.iter().filter(|it| !oustings.twins.fixed.contains(&it.priority()));
+        let idle = idle_names(others.chain(oustings.made.iter().map(|it| it.0)), rulings, &oustings);
+        Self { edits, rulings, oustings, idle, stages: stages.collect() }
     }
 
     /// The edits that name some work.
@@ -48,7 +70,7 @@ impl<'a> Names<'a> {
         let once_spared = |edit: &Edit| {
             let has_it = |edits: &[&Edit]| edits.iter().any(|it| it.priority() == edit.priority());
             self.stages.iter().filter(|(edits, _)| has_it(edits)).any(|(edits, idle)| {
-                let find = || idle_names(&Vec::from_iter(edits.iter().copied().cloned()), self.rulings);
+                let find = || idle_names(edits.iter().copied(), self.rulings, &self.oustings);
                 // It may have had another place then.
                 let places = [0, Priority::MAX_PART].map(|part| (write, edit.priority().with_part(part)));
                 idle.get_or_init(find).range(places[0]..=places[1]).next().is_some()
@@ -160,8 +182,8 @@ fn writes_in<'a>(
     })
 }
 
-fn idle_names(edits: &[Edit], rulings: &[Ruling]) -> Idle {
-    let (mut idle, mut edits) = (Idle::new(), edits.to_vec());
+fn idle_names<'a>(edits: impl Iterator<Item = &'a Edit>, rulings: &[Ruling], oustings: &Oustings) -> Idle {
+    let (mut idle, mut edits) = (Idle::new(), Vec::from_iter(edits.cloned()));
     edits.sort_by_key(|it| it.span().start);
     let look = |model: &Model, edit: &Edit| {
         let mut named = model.writes.clone();
@@ -175,6 +197,9 @@ fn idle_names(edits: &[Edit], rulings: &[Ruling]) -> Idle {
             idle.extend(named.values().map(|(rank, _)| (rank.wish, edit.span().start)));
         }
     };
-    play(&Layout::new(), &edits, rulings, &Twins::default(), |edit| word_on(edit, rulings), look);
+    let word = |edit: &Edit| {
+        oustings.made.iter().find(|it| it.0 == edit).map_or_else(|| word_on(edit, rulings), |it| it.1)
+    };
+    play(&Layout::new(), &edits, rulings, &oustings.twins, word, look);
     idle
 }

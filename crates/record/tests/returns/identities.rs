@@ -190,3 +190,29 @@ fn it_opens_again_however_much_has_been_lost_since() {
     yard.cut(labels);
     assert_eq!(told_after_a_lock_has_moved((yard, copy), true, |_, _| {}), [5], "it stays closed");
 }
+
+#[test]
+fn a_tie_that_was_removed_before_its_twin_came_is_not_ousted_and_moved_its_shapes_until_then() {
+    let mut yard = Yard::forgetful();
+    let tie = r#"{"op":"define","constraint":"c","eq":"B.y = A.y"}"#;
+    let [(tie, _), (east, _)] = yard.sides(&yard.copy(), [tie, &create("East")]);
+    yard.cut_and_restart([tie]);
+    yard.keeps_no_past = false;
+    yard.edit(BEN, &set("A.y", 5));
+    yard.edit(BEN, r#"{"op":"remove","constraint":"c"}"#);
+    yard.cut([east]);
+    assert_eq!((yard.get("B.y"), yard.ousted()), (Some(Value::Number(5_000)), vec![]));
+}
+
+#[test]
+fn a_rejection_that_comes_after_its_edit_was_settled_asks_for_a_cut_even_after_a_restart() {
+    let (mut yard, mut ruling) = (Yard::new(), Ruling::default());
+    let id = yard.copy().constraint("gap").unwrap().id();
+    assert!(!yard.trailing.has_rows());
+    ruling.verdicts.rejected.push(Rejection::forgotten(id, "gap".into()));
+    yard.trailing.note(&ruling);
+    yard.trailing = Trailing::load(&yard.trailing.checkpoint()).unwrap();
+    assert!(yard.trailing.has_rows() && yard.inbox(BEN).is_empty());
+    yard.cut([]);
+    assert!(!yard.trailing.has_rows() && yard.inbox(BEN).len() == 1);
+}

@@ -282,7 +282,9 @@ impl Office {
             let has_spare_past = self.level() >= Level::HURRIED_CUTS
                 && awaited_us.is_none()
                 && settlement.past_bytes(cx) > Some(retention.total_bytes);
-            decision.cut = (self.bound_us(cx, marks, has_spare_past))
+            let is_record_behind =
+                settlement.needs_cut(cx) && self.cut_number <= settlement.place().done.rulings;
+            decision.cut = (self.bound_us(cx, marks, has_spare_past || is_record_behind))
                 .map(|bound_us| Cut { awaited_us, ..self.cut(cx, bound_us, retention) });
             if let Some(cut) = decision
                 .cut
@@ -339,8 +341,8 @@ impl Office {
         (corrections, belated)
     }
 
-    /// The bound for a new cut, if one would achieve anything.
-    fn bound_us(&self, cx: &Context, marks: &Marks, has_spare_past: bool) -> Option<u64> {
+    /// The bound for a new cut, if one would achieve anything. It `is_wanted` if it would even without edits.
+    fn bound_us(&self, cx: &Context, marks: &Marks, is_wanted: bool) -> Option<u64> {
         let (last, all) = (self.rulings.last_cut(), cx.replica.ledger().reach());
         let bound_us = marks.bound_us().filter(|_| self.rulings.unreleased.len() < MAX_UNRELEASED)?;
         if let Some(asked_us) = self.hurried_us(cx, marks) {
@@ -349,7 +351,7 @@ impl Office {
             return Some(bound_us);
         }
         // Overdue edits alone move no mark.
-        (bound_us >= all.time_us && (!last.covers(&all) || has_spare_past)).then_some(last.time_us + 1)
+        (bound_us >= all.time_us && (!last.covers(&all) || is_wanted)).then_some(last.time_us + 1)
     }
 
     /// The time that a cut may go up to ahead of the marks, if one is asked for. Edits that are on their way then become

@@ -97,6 +97,8 @@ pub(crate) struct Progress {
     pub lender: Option<usize>,
     /// The time up to which the record has what the edits in `place` came to.
     pub recorded_us: u64,
+    /// Whether the record lacks something until the next cut.
+    pub has_rows: bool,
     pub inboxes: Inboxes,
     /// The writers whose inboxes have changed since the last `Progress`, if that is known.
     pub stirred: Option<BTreeSet<u64>>,
@@ -217,6 +219,7 @@ impl Settler {
             incoming_rulings,
             lender: None,
             recorded_us: self.recorded_us,
+            has_rows: self.trailing.has_rows(),
             inboxes: self.record.inboxes(self.recorded_us),
             stirred: None,
             owed: self.trailing.owed().map(|(writer, it)| (writer.get(), Bytes::from_owner(it))).collect(),

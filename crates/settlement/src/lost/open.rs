@@ -71,6 +71,9 @@ pub(crate) struct Open {
     echoed: FxHashSet<Id>,
     /// The ruling that has the cut in hand. It is 0 before level 8.
     pub ruling: u64,
+    /// The writers that the step in hand has found to have forked. A copy takes one side and skips the other until it is
+    /// mended, so no ruling shows that it has had their writes.
+    pub forkers: FxHashSet<Writer>,
     /// While the edit in hand displaces writes: how many rulings its author had, if it says.
     pub displacer_had: Option<u64>,
     /// The numbers that were displaced so in the cut in hand, and that those rulings had cut.
@@ -276,14 +279,21 @@ impl Open {
         echoes.into_iter().for_each(|echo| drop(self.remove(echo)));
     }
 
-    /// A copy skips the second of two edits with one number, so no ruling shows that it has had this one.
-    pub fn doubt(&mut self, edit: Priority) {
-        self.edits.entry(edit).and_modify(|it| it.ruling = u64::MAX);
+    /// The first ruling with which a copy must have had one of them. As a rule, that has cut it.
+    pub fn ruling_of(&self, write: Priority) -> u64 {
+        if self.forkers.contains(&write.writer()) { u64::MAX } else { self.edits[&write.with_part(0)].ruling }
     }
 
-    /// The ruling that has cut one of them.
-    pub fn ruling_of(&self, write: Priority) -> u64 {
-        self.edits[&write.with_part(0)].ruling
+    /// Notes for good that no ruling vouches for those that the forkers have now.
+    pub fn end_step(&mut self) {
+        let forkers = std::mem::take(&mut self.forkers);
+        let listings = self.edits.iter_mut().take_while(|_| !forkers.is_empty());
+        listings.filter(|it| forkers.contains(&it.0.writer())).for_each(|it| it.1.ruling = u64::MAX);
+    }
+
+    /// Call it for the first cut of level 8. Nothing says which of the earlier rulings have cut those that are there.
+    pub fn begin_rulings(&mut self) {
+        self.edits.values_mut().for_each(|it| it.ruling = self.ruling.saturating_sub(1));
     }
 
     /// The ruling that has cut each edit, in their order.

@@ -221,9 +221,22 @@ impl Recorder {
     /// Call it before any of a cut's edits is settled, with the time up to which others have been.
     pub fn go_on_from(&mut self, settled_us: u64) {
         if self.cut.rules == Rules::Level8 {
-            self.namings.go_on_from(settled_us);
             self.open.ruling = self.cut.ruling.unwrap_or(u64::MAX);
+            if !self.namings.has_begun() {
+                self.open.begin_rulings();
+            }
+            self.namings.go_on_from(settled_us);
         }
+    }
+
+    /// Call it before an edit is settled that shows its writer to have forked.
+    pub fn note_fork(&mut self, writer: Writer) {
+        self.open.forkers.insert(writer);
+    }
+
+    /// Call it once a step's edits are settled.
+    pub fn end_step(&mut self) {
+        self.open.end_step();
     }
 
     pub fn set_ruling(&mut self, number: u64) {
@@ -237,6 +250,11 @@ impl Recorder {
 
     pub fn take_rulings(&mut self, rulings: Vec<u64>) {
         self.open.take_rulings(rulings);
+    }
+
+    /// Whether it has rows for the next cut.
+    pub fn has_rows(&self) -> bool {
+        !self.rows.is_empty()
     }
 
     /// Those of the cut in hand.
@@ -298,9 +316,6 @@ impl Recorder {
         let restores = !self.cut.is_at_level_6() && loft_layout::restores_work(&edit.ops);
         self.open.take_writes(edit, self.cut.rules, sure);
         self.open.displacer_had = None;
-        if self.cut.rules == Rules::Level8 && edit.seq <= layout.last_seq(edit.writer) {
-            self.open.doubt(here);
-        }
         let early = self.early.extract_if(here..=here.with_part(Priority::MAX_PART), |_, _| true);
         for (first, last) in Vec::from_iter(early) {
             given_up.extend(self.named_early(first..=last));
@@ -320,12 +335,16 @@ impl Recorder {
     }
 
     /// Gives up the writes that show on the shapes which an edit deletes, if its author `had` their rulings. It names only sources.
+    /// So it has not seen one that is a source and has no name, as when a keep had yet to be corrected.
     fn give_up_deleted(&mut self, layout: &Layout, edit: &Edit, had: u64) {
         let named = LazyCell::new(|| BTreeMap::from_iter(edit.named().map(RangeInclusive::into_inner)));
+        let raw = layout.raw();
         let was_seen = |&(at, write): &(Priority, &Write)| {
             self.open.ruling_of(at) <= had
                 && named.range(..=at).next_back().is_none_or(|(_, &last)| at > last)
                 && reading::shows(layout, write.place.0, &write.place.1, &write.value)
+                && raw.attr_of(write.place.0, &write.place.1).and_then(|it| raw.write_in_force(it))
+                    != Some(at)
         };
         let seen = edit.deletions().flat_map(|(_, shape)| self.open.on(shape)).filter(was_seen);
         Vec::from_iter(seen.map(|it| it.0)).into_iter().for_each(|at| drop(self.open.remove(at)));

@@ -3,14 +3,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use loft_layout::raw::overlap;
 use loft_layout::{Edit, Id, Layout, Op, Priority, model};
 
 use super::{Check, Checked, ensure, oracle};
 use crate::Tally;
 use crate::forker::RECEIPT;
-use crate::history::History;
+use crate::history::{History, Ruled};
 
 /// The saved edits, as they must have taken effect.
+#[derive(Default)]
 pub struct Placed {
     /// Each in its place.
     pub edits: Vec<Edit>,
@@ -18,17 +20,23 @@ pub struct Placed {
     pub moved: Vec<Edit>,
     /// The priorities at which the first to come could not move.
     pub fixed: BTreeSet<Priority>,
+    /// The later edits there that had to move, as they were made.
+    rivals: Vec<Edit>,
+    /// The shapes and constraints that the first had made in their claims.
+    pub contested: Vec<Id>,
+    /// What it had made and others had ended, before the cut that brought the second and after it. That came in some step between.
+    pub ended: [BTreeSet<Id>; 2],
 }
 
 impl Placed {
     /// Whether two edits may have claimed an identity.
     pub fn is_shared(&self, id: Id) -> bool {
-        self.fixed.contains(&id.with_part(0)) || self.moved.iter().any(|edit| edit.claim().contains(&id))
+        self.rivals.iter().chain(&self.moved).any(|edit| edit.claim().contains(&id))
     }
 }
 
 pub fn placed(history: &History, at_rest: &Layout, tally: &mut Tally) -> Checked<Placed> {
-    let mut placed = Placed { edits: Vec::new(), moved: Vec::new(), fixed: BTreeSet::new() };
+    let mut placed = Placed::default();
     let mut makers = BTreeMap::<Priority, Vec<usize>>::new();
     for index in history.saved.ones() {
         match &history.edits[index].edit {
@@ -38,7 +46,7 @@ pub fn placed(history: &History, at_rest: &Layout, tally: &mut Tally) -> Checked
     }
     for (priority, indexes) in makers {
         let made = Vec::from_iter(indexes.iter().map(|&index| history.edits[index].edit.clone()));
-        let places = model::places(&made);
+        let mut places = model::places(&made);
         let is_astray = |(id, op): (Id, &Op)| {
             matches!(op, Op::Create { kind, .. } if &**kind == RECEIPT) && at_rest.shape_with(id).is_none()
         };
@@ -48,6 +56,25 @@ pub fn placed(history: &History, at_rest: &Layout, tally: &mut Tally) -> Checked
             ensure!(has_cause, Check::Settlement, "the edits {indexes:?} are not in their places");
             tally.path("an identity was claimed again after its edit had left the past");
             placed.fixed.insert(priority);
+            let cut_of = |at: usize| history.rulings.iter().position(|it| it.cut.contains(indexes[at]));
+            let belated = oracle::belated(history);
+            let mut order = Vec::from_iter(0..made.len());
+            order.sort_by_key(|&at| (cut_of(at), belated.iter().any(|it| *it.0 == made[at])));
+            let first = &made[order[0]];
+            places[order[0]] = first.clone();
+            let rival = order[1..].iter().find(|&&at| overlap(&made[at].claim(), &first.claim()));
+            let rivals = Vec::from_iter(made.iter().filter(|it| !places.contains(it)).cloned());
+            let is_contested = |(id, op): &(Id, &Op)| {
+                matches!(op, Op::Create { .. } | Op::Define { .. })
+                    && rivals.iter().any(|it| it.claim().contains(id))
+            };
+            placed.contested.extend(first.parts().filter(is_contested).map(|it| it.0));
+            placed.rivals.extend(rivals);
+            if let Some(cut) = rival.and_then(|&at| cut_of(at)) {
+                for (ended, upto) in placed.ended.iter_mut().zip([cut, cut + 1]) {
+                    ended.extend(ended_by(history, &history.rulings[..upto], first));
+                }
+            }
         } else if places != made {
             tally.check("an identity that two edits claimed went to neither");
             placed.moved.extend(made.into_iter().filter(|it| !places.contains(it)));
@@ -55,4 +82,19 @@ pub fn placed(history: &History, at_rest: &Layout, tally: &mut Tally) -> Checked
         placed.edits.extend(places);
     }
     Ok(placed)
+}
+
+/// The shapes and constraints of an edit that the cuts of some rulings have ended.
+fn ended_by(history: &History, rulings: &[Ruled], maker: &Edit) -> Vec<Id> {
+    let skipped = BTreeSet::from_iter(history.rulings.iter().flat_map(|it| it.ruling.verdicts.skipped()));
+    let settled = BTreeSet::from_iter(rulings.iter().flat_map(|it| it.cut.ones()));
+    let others = settled.into_iter().map(|it| &history.edits[it].edit);
+    let parts = others.filter(|it| it.priority() != maker.priority()).flat_map(Edit::parts);
+    let gone = BTreeSet::from_iter(parts.filter_map(|(at, op)| match op {
+        Op::Delete { shape } => Some(shape.resolve(at.with_part(0))),
+        Op::Remove { constraint, .. } if !skipped.contains(&at) => Some(constraint.resolve(at.with_part(0))),
+        _ => None,
+    }));
+    let names_gone = |op: &Op| matches!(op, Op::Define { shapes, .. } if shapes.iter().any(|it| gone.contains(&it.resolve(maker.priority()))));
+    maker.parts().filter(|(id, op)| gone.contains(id) || names_gone(op)).map(|it| it.0).collect()
 }

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use loft_copy::LocalCopy;
-use loft_layout::model::{Losses, Names, losses};
+use loft_layout::model::{Losses, Names, Oustings, Twins, losses};
 use loft_layout::{Edit, Id, Layout, Op, Writer, WrittenBy};
 use loft_record::{Inbox, OpenEntry, Record, Side};
 use loft_settlement::Library;
@@ -13,7 +13,7 @@ use loft_settlement::lost::{Closing, Entry, Key, Work, holder};
 use loft_wire::{Author, Level, Reading, Whose};
 
 use super::claims::Placed;
-use super::{Check, Checked, ensure};
+use super::{Check, Checked, ensure, oracle};
 use crate::Tally;
 use crate::history::{Edits, History, Made, Ruled};
 
@@ -133,6 +133,7 @@ impl Shown {
 pub fn follow_the_rule(
     history: &History,
     placed: &Placed,
+    twins: Twins,
     at_rest: &Layout,
     entries: &[OpenEntry],
     tally: &mut Tally,
@@ -159,8 +160,16 @@ pub fn follow_the_rule(
     }
     for OpenEntry { entry, .. } in entries.iter().filter(|it| matches!(it.entry.work, Work::Ousted { .. })) {
         tally.check("what could not be made again was ousted, and its maker told");
-        let has_cause = placed.fixed.contains(&entry.id.with_part(0));
+        let has_cause = placed.fixed.contains(&entry.id.with_part(0)) && placed.is_shared(entry.id);
         ensure!(has_cause, Check::Inbox, "{entry:?} could have been made again");
+    }
+    let stood = |id: &&Id| !twins.first_keeps && !skipped.contains(id) && !placed.ended[1].contains(id);
+    for &id in placed.contested.iter().filter(stood) {
+        let is_closing = |op: &Op| matches!(*op, Op::Close { key, .. } if key == Key::Name(id));
+        let is_told =
+            entries.iter().any(|it| it.entry.id == id && matches!(it.entry.work, Work::Ousted { .. }))
+                || edits.iter().flat_map(|it| &it.ops).any(is_closing);
+        ensure!(is_told, Check::Inbox, "{id:?} was ousted, and its maker is not told");
     }
     let (entries, further): (Vec<_>, Vec<_>) = entries.iter().partition(|it| it.reading() == 0);
     for OpenEntry { entry, grave, .. } in further {
@@ -189,13 +198,18 @@ pub fn follow_the_rule(
     let rulings = Vec::from_iter(history.rulings.iter().map(|ruled| ruled.ruling.clone()));
     let cuts = history.rulings.iter().filter(|ruled| ruled.decision.cut.is_some());
     let cuts = cuts.map(|ruled| ruled.cut.ones().map(|it| &history.edits[it].edit).collect());
-    let names = Names::new(&placed.edits, &rulings, cuts.collect());
+    let belated = oracle::belated(history);
+    let made = history.saved.ones().map(|it| &history.edits[it].edit);
+    let made = made.filter(|it| twins.fixed.contains(&it.priority()));
+    let made = made.map(|edit| (edit, belated.iter().find(|it| it.0 == edit).map(|it| it.1))).collect();
+    let names = Names::with(&placed.edits, &rulings, cuts.collect(), Oustings { twins, made });
     let is_given_up = |id: Id| {
         if [&losers, &winners].iter().any(|it| it.contains(&Key::Work(id))) {
             let winners = shown.iter().filter(|it| it.entry.id == id).filter_map(|it| it.entry.winner);
             let mut winners = winners.filter(|&it| is_one_edits(&Key::Work(it)));
             return names.gives_up(id) && !names.was_spared(id) && !names.is_in_doubt(&placed.moved, id)
-                || winners.any(|it| names.must_go_with_its_equal(id, it, |op| ruling_of(history, op)));
+                || !history.forkers.contains(&id.writer())
+                    && winners.any(|it| names.must_go_with_its_equal(id, it, |op| ruling_of(history, op)));
         }
         // Level 7 counted the names of an edit that had to move, whatever its verdicts.
         let names_it =
@@ -283,13 +297,16 @@ fn is_lost_in_reach(history: &History, edits: &[&Edit], at_rest: &Layout, entry:
     losses(&kept, at_rest, person_of).keys.contains(&entry.key())
 }
 
-/// The number of the ruling that cut an op.
+/// The number of the ruling that cut an op. All before the first cut of level 8 count as the last of them.
 fn ruling_of(history: &History, op: Id) -> u64 {
+    let is_at_level_8 =
+        |ruled: &&Ruled| ruled.decision.cut.as_ref().is_some_and(|it| it.level >= Level::RULINGS_HAD);
+    let least = history.rulings.iter().find(is_at_level_8).map_or(u64::MAX, |it| it.decision.number - 1);
     let has_cut = |ruled: &&Ruled| {
         ruled.decision.cut.as_ref().is_some_and(|it| it.bound_us >= op.time())
             && ruled.cut.ones().any(|it| history.edits[it].edit.priority() == op.with_part(0))
     };
-    history.rulings.iter().find(has_cut).map_or(u64::MAX, |it| it.decision.number)
+    history.rulings.iter().find(has_cut).map_or(u64::MAX, |it| it.decision.number.max(least))
 }
 
 fn cut_at_level_7(history: &History) -> impl Iterator<Item = &Edit> {

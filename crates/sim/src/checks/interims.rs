@@ -35,7 +35,7 @@ pub fn exact(history: &History, placed: &Placed, answer: &Answer, tally: &mut Ta
         belated.extend(answer.belated.iter().find(has_it).map(|all| (edit, all)));
     }
     let rulings = &history.rulings[..answer.contents.rulings as usize];
-    let replayed = oracle::replay(history, placed, &edits, rulings, &belated, &answer.found);
+    let (replayed, _) = oracle::replay(history, placed, &edits, rulings, &belated, &answer.found);
     tally.check("an answer without a site equals the replay");
     oracle::equal(
         &format!("interim {}", answer.name),

@@ -5,6 +5,7 @@
 //! replayed under the last resort, which must have its cause.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::fmt::Write;
 
 use loft_layout::model::{self, Picture, Twins};
@@ -22,7 +23,8 @@ use crate::scenario::TINY_WINDOW_BYTES;
 /// More than servers keep with an edit of what it displaced.
 const MOST_NOTED_BYTES: u64 = 1_000;
 
-pub fn settled(history: &History, placed: &Placed, at_rest: &Layout, tally: &mut Tally) -> Checked {
+/// Returns how twins' edits were settled.
+pub fn settled(history: &History, placed: &Placed, at_rest: &Layout, tally: &mut Tally) -> Checked<Twins> {
     let kept = &history.saved;
     let counted: u64 = history.rulings.iter().map(|ruled| ruled.decision.overdue).sum();
     let found = model::observe(at_rest);
@@ -30,7 +32,7 @@ pub fn settled(history: &History, placed: &Placed, at_rest: &Layout, tally: &mut
     if forks::orders(edits.clone()).nth(1).is_some() {
         tally.check("equals the replay, where twins' edits had one time");
     }
-    let replayed = replay(history, placed, &edits, &history.rulings, &belated(history), &found);
+    let (replayed, twins) = replay(history, placed, &edits, &history.rulings, &belated(history), &found);
     tally.check(match history.rulings.iter().any(|ruled| !ruled.ruling.belated.is_empty()) {
         true => "equals the replay, with edits under the last resort",
         false if counted > 0 => "equals the replay, with overdue edits",
@@ -39,7 +41,7 @@ pub fn settled(history: &History, placed: &Placed, at_rest: &Layout, tally: &mut
     equal("the layout at rest", &found, "the replay in priority order", &replayed)?;
     let missed = missed_their_cut(history).intersection(kept).count() as u64;
     ensure!(missed <= counted, Check::Settlement, "{missed} edits missed their cut; {counted} were counted");
-    Ok(())
+    Ok(twins)
 }
 
 /// Each edit that was settled under the last resort, with the word of that.
@@ -56,7 +58,7 @@ pub fn replay(
     rulings: &[Ruled],
     belated: &[(&Edit, &Belated)],
     found: &Picture,
-) -> Picture {
+) -> (Picture, Twins) {
     let rulings: Vec<_> = rulings.iter().map(|ruled| ruled.ruling.clone()).collect();
     let word_of = |edit: &Edit| belated.iter().find(|it| it.0 == edit).map(|it| it.1);
     let had_level_7 = history
@@ -65,15 +67,18 @@ pub fn replay(
         .any(|it| it.decision.cut.as_ref().is_some_and(|cut| cut.level < Level::PLAIN_UNDOS));
     let choices = |matters: bool| [false].into_iter().chain((had_level_7 && matters).then_some(true));
     let rules = Vec::from_iter(choices(!placed.moved.is_empty()).flat_map(|buries_whole| {
-        let twins = move |first_keeps| Twins { fixed: placed.fixed.clone(), first_keeps, buries_whole };
-        choices(!placed.fixed.is_empty()).map(twins)
+        choices(!placed.fixed.is_empty()).flat_map(move |first_keeps| {
+            let twins = move |ended| Twins { fixed: placed.fixed.clone(), ended, first_keeps, buries_whole };
+            BTreeSet::from(placed.ended.clone()).into_iter().map(twins)
+        })
     }));
     let replays =
         rules.iter().flat_map(|twins| forks::orders(edits.to_vec()).map(move |edits| (edits, twins)));
-    let replays =
-        replays.map(|(edits, twins)| model::replay_placing(&Layout::new(), &edits, &rulings, twins, word_of));
-    let replayed = replays.clone().find(|it| it == found);
-    replayed.or_else(|| replays.min_by_key(|it| compare(found, it).len())).expect("there is an order")
+    let replays = replays.map(|(edits, twins)| {
+        (model::replay_placing(&Layout::new(), &edits, &rulings, twins, word_of), twins.clone())
+    });
+    let replayed = replays.clone().find(|it| it.0 == *found);
+    replayed.or_else(|| replays.min_by_key(|it| compare(found, &it.0).len())).expect("there is an order")
 }
 
 /// A ruling names a stretch of a writer's time. After a fork, that also has edits of another side, which came sooner or later.
