@@ -1,11 +1,16 @@
 //! One-click constraints. The shape that was picked first stays where it is, and the others follow.
 
-use loft_layout::{Field, Layout, Reason, Request, ShapeView, format_mm};
+use std::collections::BTreeMap;
+
+use loft_authoring::{Levers, enforcer_of, relating, wanted_by};
+use loft_layout::{AttributeView, CheckView, Field, Layout, Reason, Request, Sense, ShapeView, format_mm};
+use loft_piping::ShapePiping;
 use serde::{Deserialize, Serialize};
 
 use crate::figure::{Figure, NEW_TEXT, Symbol, axis_of, end_field, number, term, text};
 use crate::geometry::{AXES, Axis, MM, Side};
 use crate::gesture::attachment;
+use crate::length::parse_length;
 use crate::relations::reason_of;
 use crate::ties::{Tie, ride, trial_of};
 use crate::{Editor, Host, items};
@@ -255,35 +260,75 @@ fn pair<'a>(shapes: &[Placed<'a>], symbol: Symbol) -> Option<[Placed<'a>; 2]> {
     [[second, first], [first, second]].into_iter().find(|pair| pair[0].1.symbol == symbol)
 }
 
-/// Locks the positions that are free. One lock holds all that is tied to it, and a second would be a conflict.
+fn positions<'a>(shapes: &[Placed<'a>]) -> impl Iterator<Item = AttributeView<'a>> {
+    shapes.iter().flat_map(|shape| shape.0.attributes()).filter(|it| axis_of(it.field().name()).is_some())
+}
+
+/// The relations that say where a position is, and so stand for its lock.
+fn pins_of(position: AttributeView) -> impl Iterator<Item = CheckView> {
+    position.shape().checks().filter(move |check| {
+        check.kept().map(|it| it.typed).is_some_and(|it| {
+            it.sense == Sense::Equal && it.left == position.name() && parse_length(&it.right).is_ok()
+        })
+    })
+}
+
+/// Whether a position is computed, and a drag moves it all the same, through a relation.
+fn is_steered(levers: &mut Levers, position: AttributeView) -> bool {
+    levers.goes_through(position)
+        && position.shape().pipe_ridden().is_none()
+        && pins_of(position).next().is_none()
+}
+
+/// Locks the positions that can be moved. One lock holds all that is tied to it, and a second would be a conflict.
 fn lock(layout: &Layout, shapes: &[Placed]) -> Vec<Tie> {
-    let (mut reach, mut holds) = (layout.reach(), layout.holds());
-    let positions = shapes.iter().flat_map(|shape| shape.0.attributes());
-    let free = positions.filter(|it| {
-        axis_of(it.field().name()).is_some() && !it.is_locked_by(&mut holds) && reach.add_tied(*it)
-    });
-    let eq = |it: loft_layout::AttributeView| {
-        format!("{} := {}", it.name(), format_mm(number(it.shape(), it.field().name())))
+    let (mut reach, mut holds, mut levers) = (layout.reach(), layout.holds(), Levers::new(layout));
+    let (held, free): (Vec<_>, Vec<_>) = positions(shapes).partition(|it| it.is_locked_by(&mut holds));
+    let steered = held.into_iter().filter(|&it| is_steered(&mut levers, it));
+    let all = free.into_iter().map(|it| (it, false)).chain(steered.map(|it| (it, true)));
+    let tie = |(it, restate): (AttributeView, bool)| {
+        let (sign, place) = (if restate { "=" } else { ":=" }, number(it.shape(), it.field().name()));
+        Tie { eq: format!("{} {sign} {}", it.name(), format_mm(place)), restate, ..Tie::default() }
     };
-    free.map(|position| Tie { eq: eq(position), ..Tie::default() }).collect()
+    all.filter(|it| reach.add_tied(it.0)).map(tie).collect()
 }
 
 /// Leaves out the locks on positions that the earlier ones settle between them, such as the last of a sloped pipe's.
+/// One that a bound keeps out settles nothing, and stays to be refused.
 fn leave_out_settled(host: &mut impl Host, locks: &mut Vec<Tie>) {
     while let Err(refusal) = host.foresee(&trial_of(locks), &mut |_| {})
         && let (Reason::Conflict, Some(item)) = (refusal.reason, refusal.item)
+        && !host.layout().constraints_named(refusal.with.iter()).any(|it| wanted_by(&it).is_some())
     {
         locks.remove(item);
     }
 }
 
-/// Removes the constraints that hold one attribute of these shapes and name no other.
+/// Removes the constraints that hold one attribute of these shapes and name no other, and the relations that stand for such.
 fn unlock(shapes: &[Placed]) -> Vec<Request> {
+    let pins = Vec::from_iter(positions(shapes).flat_map(pins_of).map(|it| it.name().into_owned()));
     let locks = shapes.iter().flat_map(|shape| shape.0.constraints()).filter(|it| it.terms().count() == 1);
-    let mut locks = Vec::from_iter(locks);
+    let mut locks = Vec::from_iter(locks.filter(|lock| pins.iter().all(|it| *it != lock.name())));
     // The newest go first, since an id passes to a newer constraint that was given it too.
     locks.sort_unstable_by_key(|lock| std::cmp::Reverse(lock.id()));
-    locks.iter().map(|lock| Request::Remove { constraint: lock.name().into() }).collect()
+    let locks = locks.iter().map(|lock| Request::Remove { constraint: lock.name().into() });
+    locks.chain(pins.into_iter().map(|check| Request::Uncheck { check })).collect()
+}
+
+/// States afresh the relations that may have been worked out from the pins of some shapes, and so would break without those.
+fn restating_around_pins(shapes: &[Placed]) -> Vec<Request> {
+    let pins = Vec::from_iter(positions(shapes).flat_map(pins_of));
+    let near = pins.iter().filter_map(enforcer_of).flat_map(|it| Vec::from_iter(it.shapes()));
+    let checks = BTreeMap::from_iter(near.flat_map(|it| it.checks()).map(|it| (it.id(), it)));
+    let restating = |check: &CheckView| {
+        let kept = check.kept().filter(|it| it.typed.sense == Sense::Equal)?;
+        let enforcer = enforcer_of(check).filter(|_| pins.iter().all(|it| it.id() != check.id()))?;
+        // What it no longer names has been substituted.
+        let is_named = |shape: ShapeView| enforcer.shapes().any(|it| it.id() == shape.id());
+        let requests = [Request::Uncheck { check: check.name().into() }, relating(&kept, &check.name())];
+        (!check.shapes().all(is_named)).then_some(requests)
+    };
+    checks.values().filter_map(restating).flatten().collect()
 }
 
 impl Editor {
@@ -311,15 +356,15 @@ impl Editor {
     pub(crate) fn recipes(&self, layout: &Layout) -> Vec<Recipe> {
         // Three shapes are enough to tell, except for locks.
         let shapes = self.placed(layout);
-        let positions = || {
-            shapes
-                .iter()
-                .flat_map(|shape| shape.0.attributes())
-                .filter(|it| axis_of(it.field().name()).is_some())
-        };
         let applies = |recipe: &Recipe| match recipe {
-            Recipe::Lock => positions().any(|position| !position.is_locked()),
-            Recipe::Unlock => shapes.iter().any(|shape| shape.0.attributes().any(|it| it.has_lock())),
+            Recipe::Lock => {
+                let mut levers = Levers::new(layout);
+                positions(&shapes).any(|it| !it.is_locked() || is_steered(&mut levers, it))
+            }
+            Recipe::Unlock => {
+                shapes.iter().any(|shape| shape.0.attributes().any(|it| it.has_lock()))
+                    || positions(&shapes).any(|it| pins_of(it).next().is_some())
+            }
             Recipe::SameSize => !same_size(&shapes).is_empty(),
             _ => !recipe.ties(layout, &shapes[..shapes.len().min(3)], None).is_empty(),
         };
@@ -389,7 +434,13 @@ impl Editor {
         }
         let layout = host.layout();
         let (label, request) = match recipe {
-            Recipe::Unlock => ("Unlock", Request::Batch(unlock(&self.placed(layout)))),
+            Recipe::Unlock => {
+                let shapes = self.placed(layout);
+                let (removals, restated) = (unlock(&shapes), restating_around_pins(&shapes));
+                let whole = Request::Batch([&removals[..], &restated].concat());
+                let fits = restated.is_empty() || host.rehearse(&whole).is_ok();
+                ("Unlock", if fits { whole } else { Request::Batch(removals) })
+            }
             Recipe::Lock => ("Lock", self.define_all(layout, ties)),
             _ => ("Add constraint", self.define_all(layout, ties)),
         };

@@ -263,3 +263,39 @@ fn such_a_bound_is_removed_by_its_id() {
     yard.settled([]);
     assert!(yard.live.check("high").is_none(), "the bound's check has stayed");
 }
+
+#[test]
+fn a_lock_holds_a_shape_that_a_relation_places() {
+    let sorted = |desk: &Desk| std::collections::BTreeSet::from_iter(desk.equations());
+    for (is_typed, locked) in [(true, "C"), (true, "D"), (false, "B"), (false, "C")] {
+        let mut desk = Desk::boxes(&[(0, 0), (300, 0), (600, 0), (900, 0)], &[]);
+        let row = ["A", "B", "C", "D"];
+        match is_typed {
+            true => assert!(desk.define("C.x - B.x = B.x - A.x") && desk.define("D.x - C.x = C.x - B.x")),
+            false => assert!(desk.constrain(&row, "distribute-across")),
+        }
+        let (before, place) = (sorted(&desk), desk.of(locked, ["x", "y"]));
+        let checks = desk.host.layout.check_count();
+        assert!(desk.constrain(&[locked], "lock"));
+        for shape in row {
+            desk.drag(&[shape], [60.0, 30.0]);
+            assert_eq!(desk.of(locked, ["x", "y"]), place, "{locked}, after a drag of {shape}");
+        }
+        assert_ne!(desk.mm(["A.x"]), [0.0]);
+        assert_eq!((broken(&desk), desk.constrain(&[locked], "lock")), (vec![], false));
+        assert!(desk.constrain(&[locked], "unlock"));
+        assert_eq!(sorted(&desk), before);
+        desk.drag(&[locked], [60.0, 30.0]);
+        assert_eq!(desk.of(locked, ["x", "y"]), [place[0] + 60.0, place[1] + 30.0]);
+        assert!(desk.constrain(&row, "lock") && desk.constrain(&row, "unlock"));
+        assert_eq!((sorted(&desk), desk.host.layout.check_count()), (before, checks));
+    }
+}
+
+#[test]
+fn a_lock_is_refused_where_a_bound_would_go_on_pushing() {
+    let mut desk = Desk::boxes(&[(0, 0), (900, 0)], &[]);
+    assert!(desk.define("B.x >= A.right + 600"));
+    assert!(!desk.constrain(&["B"], "lock"), "{:?}", desk.equations());
+    assert_eq!(desk.problem()["reason"], "conflict");
+}
