@@ -60,6 +60,7 @@ Renewing an old seat would have cleared the problem by the next turn, so one tha
 
 A restore does see the mirror, and now puts an old fitting right: it negates the offset, and reverses the facing. The count cannot tell a mirror from half a turn, so the symbol is reflected as for a mirror.
 The catch is a fitting that differed from its pipe already when it went, which this would move. A release has the pipe as it was, so such a one comes back as released. The inbox has not. But there the fitting was at its wrong end unless somebody had moved it, so a move by hand now gives it a seat, which nothing mirrors.
+A script's move gives none, and such a fitting was mirrored a second time, unlisted. Having the author write the count with the offset would have cleared the problem on an undo too. So the piece that is kept of a deleted shape now says whether it differed then, in a flag that only constraints used. One that did comes back as it was, and differs again even if a later mirror has evened the count.
 
 ## Undoing a move that renewed a seat
 

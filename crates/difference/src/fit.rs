@@ -180,9 +180,10 @@ impl Difference {
 
     /// Mirrors the old fittings that come back onto pipes which have been mirrored since. They are then not meant to be as they were.
     fn turn_with_pipes(&self, now: &Layout, trial: &mut Trial, aims: &mut Vec<Aim>) {
-        let made = self.make.iter().flat_map(|it| it.shapes()).map(|it| it.1);
+        let made =
+            self.make.iter().filter(|it| !it.had_missed_a_turn()).flat_map(|it| it.shapes()).map(|it| it.1);
         let (mut turned, mut values) = (FxHashSet::default(), Vec::new());
-        for shape in made.filter(|it| now.shape_by(*it).is_none() && !self.unturned.contains(it)) {
+        for shape in made.filter(|it| now.shape_by(*it).is_none()) {
             let writes =
                 trial.layout.shape_by(shape).map(|it| it.turning_with_its_pipe()).unwrap_or_default();
             turned.extend((!writes.is_empty()).then_some(shape));

@@ -48,9 +48,6 @@ pub struct Difference {
     /// The id of a shape that it makes or deletes only because that is tied to a released part.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub assumed: Option<String>,
-    /// The fittings to come that had missed a mirror of their pipes already, and so are not mirrored as they come.
-    #[serde(skip)]
-    pub unturned: Vec<Handle>,
 }
 
 /// What one attribute is to show.

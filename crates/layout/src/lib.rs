@@ -101,7 +101,7 @@ pub use origins::Handle;
 pub use overheard::Overheard;
 pub use parallel::Crew;
 pub use patch::Base;
-pub use piece::Piece;
+pub use piece::{Piece, TURNED_ROUND};
 pub use posts::{Board, COMMENTS, MAX_POST_BYTES, Post, PostView, commenter};
 pub use readings::Reading;
 pub use registry::{identity_in, parse_identity};

@@ -2,10 +2,14 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::raw::PIPE_KIND;
 use crate::{
     AttributeView, CheckView, ConstraintView, Handle, Id, Key, Ranks, Request, ShapeView, Value,
     attribute_name, attributes_in, rename_shapes, split_attribute,
 };
+
+/// The number that a pipe and the fittings that ride on it have once it has been turned round an odd number of times.
+pub const TURNED_ROUND: &str = "turned_round";
 
 /// A creation, a write, a definition or a check, with the shapes that its ids meant when it was noted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,7 +18,8 @@ pub struct Piece {
     request: Request,
     /// In order of id.
     shapes: Vec<(String, Handle)>,
-    was_in_force: bool,
+    /// A constraint [was in force](Self::was_in_force), or a shape [had missed a turn](Self::had_missed_a_turn).
+    is_marked: bool,
     #[serde(skip)]
     entry: Option<Key>,
     #[serde(skip)]
@@ -50,7 +55,7 @@ impl Piece {
     fn of(request: Request, mut shapes: Vec<(String, Handle)>) -> Self {
         shapes.sort_unstable();
         shapes.dedup();
-        Self { request, shapes, was_in_force: false, entry: None, replaces: Vec::new() }
+        Self { request, shapes, is_marked: false, entry: None, replaces: Vec::new() }
     }
 
     /// The same, as the work of an entry in an inbox.
@@ -103,7 +108,12 @@ impl Piece {
 
     /// Whether it is a constraint that was in force, so that its return is not meant to move any other shape.
     pub fn was_in_force(&self) -> bool {
-        self.was_in_force
+        self.is_marked && self.request().stated().is_some()
+    }
+
+    /// Whether it is a shape that differed in [`TURNED_ROUND`] from a pipe which it was tied to.
+    pub fn had_missed_a_turn(&self) -> bool {
+        self.is_marked && self.request().stated().is_none()
     }
 
     /// Its request, with the ids that `rename` gives for each old id and the shape that it meant.
@@ -152,7 +162,21 @@ fn meaning(shape: ShapeView) -> (String, Handle) {
 impl ShapeView<'_> {
     /// What would make it again as it is now.
     pub fn piece(&self) -> Piece {
-        Piece::of(self.request(), vec![meaning(*self)]).with_ranks(self.recorded_ranks())
+        let piece = Piece::of(self.request(), vec![meaning(*self)]).with_ranks(self.recorded_ranks());
+        Piece { is_marked: self.has_missed_a_turn(), ..piece }
+    }
+
+    /// Whether it has [`TURNED_ROUND`].
+    pub fn is_turned_round(&self) -> bool {
+        self.layout().raw().attr_named(self.slot(), TURNED_ROUND).is_some_and(|(field, _)| !field.is_text())
+    }
+
+    fn has_missed_a_turn(&self) -> bool {
+        let differs =
+            |it: ShapeView| it.kind() == PIPE_KIND && it.is_turned_round() != self.is_turned_round();
+        self.layout().shapes.further_slot(TURNED_ROUND, false).is_some()
+            && self.kind() != PIPE_KIND
+            && self.constraints().any(|it| it.shapes().any(differs))
     }
 
     /// Its [recorded ranks](crate::raw::RECORDED_RANKS), if it has any.
@@ -180,7 +204,7 @@ impl ConstraintView<'_> {
     /// What would define it again, with one of its adjustable terms as the follower, or else its own.
     pub fn piece(&self, follower: Option<AttributeView>) -> Piece {
         let shapes = self.shapes().map(meaning).collect();
-        Piece { was_in_force: self.output().is_some(), ..Piece::of(self.request_for(follower), shapes) }
+        Piece { is_marked: self.output().is_some(), ..Piece::of(self.request_for(follower), shapes) }
     }
 }
 

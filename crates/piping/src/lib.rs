@@ -30,6 +30,7 @@ mod values;
 
 use std::borrow::Cow;
 
+pub use loft_layout::TURNED_ROUND;
 use loft_layout::raw::Raw;
 use loft_layout::{Layout, ShapeView, Value, split_attribute};
 use loft_solver::Solver;
@@ -44,7 +45,7 @@ use self::nearby::Atlas;
 pub use self::nearby::{Nearby, Sort};
 pub use self::order::{Guest, filled_ranks, out_of_order};
 pub use self::problem::{CheckPiping, Problem, ProblemKind, Remedy};
-pub use self::reversal::{MIRRORED, TURNED_ROUND};
+pub use self::reversal::MIRRORED;
 pub use self::rows::{AGAINST, Span};
 pub use self::seats::Seat;
 pub use self::shop::{
@@ -191,11 +192,11 @@ pub trait ShapePiping<'a> {
     /// The pipe that a fitting [rides on](Self::rides_on).
     fn pipe_ridden(self) -> Option<ShapeView<'a>>;
 
-    /// Whether it has [`TURNED_ROUND`].
-    fn is_turned_round(&self) -> bool;
-
     /// The writes that mirror a fitting from before 0.6.0, if its pipe was turned round without it.
     fn turning_with_its_pipe(&self) -> Vec<(String, Value)>;
+
+    /// The write that has such a fitting listed as having missed a turn, unless it is.
+    fn renewed_doubt(&self) -> Option<(String, Value)>;
 
     /// Whether it is a fitting that differs from its mirror image, as a check valve does.
     fn is_one_way(&self) -> bool;
@@ -278,12 +279,12 @@ impl<'a> ShapePiping<'a> for ShapeView<'a> {
         self.layout().shape_at(Plant::of(self.layout()).pipe_ridden(self.slot())?)
     }
 
-    fn is_turned_round(&self) -> bool {
-        Plant::of(self.layout()).is_turned_round(self.slot())
-    }
-
     fn turning_with_its_pipe(&self) -> Vec<(String, Value)> {
         Plant::of(self.layout()).missed_writes(self.slot()).unwrap_or_default()
+    }
+
+    fn renewed_doubt(&self) -> Option<(String, Value)> {
+        Plant::of(self.layout()).renewed_doubt(self.slot())
     }
 
     fn is_one_way(&self) -> bool {

@@ -4,15 +4,12 @@
 //! run it reverses, and on the fittings that it has rewritten. So one that it has missed differs from its pipe.
 
 use loft_layout::raw::PIPE_KIND;
-use loft_layout::{Value, attribute_name};
+use loft_layout::{TURNED_ROUND, Value, attribute_name};
 use loft_solver::in_range;
 
 use crate::astray::is_fitting;
 use crate::joints::Part;
 use crate::{FACING, FACINGS, OFFSETS, Plant, Problem, ProblemKind, Remedy, VALVE_TYPE};
-
-/// The number that a pipe and the fittings that ride on it have once it has been turned round an odd number of times.
-pub const TURNED_ROUND: &str = "turned_round";
 
 /// The attribute that, if it is `yes`, reflects a symbol in its own line of flow.
 pub const MIRRORED: &str = "mirrored";
@@ -21,8 +18,8 @@ pub const MIRRORED: &str = "mirrored";
 const EVEN_VALVES: [&str; 5] = ["", "gate", "ball", "butterfly", "plug"];
 
 impl Plant<'_> {
-    pub(crate) fn is_turned_round(self, shape: u32) -> bool {
-        self.raw().attr_named(shape, TURNED_ROUND).is_some_and(|(field, _)| !field.is_text())
+    fn is_turned_round(self, shape: u32) -> bool {
+        self.layout.shape_at(shape).is_some_and(|it| it.is_turned_round())
     }
 
     /// The pipe by both of whose ends a fitting is placed.
@@ -75,6 +72,17 @@ impl Plant<'_> {
         );
         let name = self.raw().shape_name(fitting);
         Some(writes.into_iter().map(|(field, value)| (attribute_name(&name, field), value)).collect())
+    }
+
+    /// The write that has a fitting at an offset differ from its pipe again, if later turns have made up for the one that it missed.
+    pub(crate) fn renewed_doubt(self, fitting: u32) -> Option<(String, Value)> {
+        let is_round = self.is_turned_round(fitting);
+        self.pipe_ridden(fitting).filter(|&pipe| self.is_turned_round(pipe) == is_round)?;
+        self.layout
+            .shape_at(fitting)
+            .filter(|it| !it.is_frozen() && self.offsets_of(fitting) != [None; 2])?;
+        let value = if is_round { Value::Absent } else { Value::Number(1000) };
+        Some((attribute_name(&self.raw().shape_name(fitting), TURNED_ROUND), value))
     }
 
     pub(crate) fn missed_turn(self, fitting: u32) -> Option<Problem> {

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use loft_layout::raw::PIPE_KIND;
 use loft_layout::{
-    Closing, Field, Handle, Id, Key, Layout, Piece, Reason, Refusal, Request, Value, Writer, attribute_name,
-    attributes_in,
+    Closing, Field, Handle, Id, Key, Layout, Piece, Reason, Refusal, Request, ShapeView, Value, Writer,
+    attribute_name, attributes_in,
 };
 use loft_piping::ShapePiping;
 
@@ -143,7 +143,7 @@ fn restore_without(layout: &mut Layout, writer: Writer, gone: &[Id], pieces: &[P
     if back.requests.iter().any(|it| matches!(it, Request::Create { .. })) {
         let mut turning = None;
         _ = layout.foresee(writer, &Request::Batch(back.requests.clone()), &mut |after| {
-            turning = turning_with_their_pipes(after, &back.requests)
+            turning = turning_with_their_pipes(after, &back.requests, pieces)
         });
         back.requests.extend(turning);
     }
@@ -154,10 +154,16 @@ fn restore_without(layout: &mut Layout, writer: Writer, gone: &[Id], pieces: &[P
 }
 
 /// The write that mirrors the old fittings which some requests have brought back, where their pipes have been mirrored since.
-fn turning_with_their_pipes(after: &Layout, requests: &[Request]) -> Option<Request> {
+/// One that had missed a mirror when it went may have been put right or not, so it stays as it was, and listed.
+fn turning_with_their_pipes(after: &Layout, requests: &[Request], pieces: &[Piece]) -> Option<Request> {
     let made = |it: &Request| if let Request::Create { shape, .. } = it { after.shape(shape) } else { None };
-    let fittings = requests.iter().filter_map(made);
-    let values = Vec::from_iter(fittings.flat_map(|it| it.turning_with_its_pipe()));
+    let doubted = pieces.iter().filter(|it| it.had_missed_a_turn()).flat_map(Piece::shapes);
+    let doubted = BTreeSet::from_iter(doubted.map(|it| it.1.origin));
+    let writes = |it: ShapeView| match doubted.contains(&it.origin()) {
+        true => Vec::from_iter(it.renewed_doubt()),
+        false => it.turning_with_its_pipe(),
+    };
+    let values = Vec::from_iter(requests.iter().filter_map(made).flat_map(writes));
     (!values.is_empty()).then_some(Request::Set { values })
 }
 

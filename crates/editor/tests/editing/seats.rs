@@ -274,6 +274,25 @@ fn an_old_fitting_comes_back_as_the_mirrors_of_its_pipe_would_have_left_it() {
 }
 
 #[test]
+fn one_that_was_in_doubt_when_it_went_comes_back_unmoved_and_listed() {
+    for mirrors in 0..3 {
+        let mut desk = two_pipes(&OLD_VALVE);
+        desk.edit(json!({"op": "set", "values": {"P.x1": 1000, "P.x2": 0, "P.turned_round": 1}}));
+        desk.edit(json!({"op": "set", "values": {"V.dx": 200}}));
+        let pieces = desk.host.layout.shape("V").unwrap().pieces();
+        desk.edit(json!({"op": "delete", "shape": "V"}));
+        (0..mirrors).for_each(|_| desk.turn_pipe("mirror-across"));
+        assert_eq!(desk.editor.bring_back(&mut desk.host, &pieces), NOTHING);
+        assert_eq!(
+            desk.wrongs(),
+            ["P was turned round without V, which may be at its wrong end"],
+            "{mirrors}"
+        );
+        assert_eq!(desk.of("V", ["dx"]), [200.0]);
+    }
+}
+
+#[test]
 fn one_that_comes_back_during_a_colleagues_unseen_mirror_is_listed() {
     let mut desk = two_pipes(&OLD_VALVE);
     let pieces = desk.host.layout.shape("V").unwrap().pieces();
