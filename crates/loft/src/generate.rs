@@ -38,9 +38,10 @@ struct LayoutArgs {
     /// Constraints in the layout, at most about 3 a shape [default: 2.8 a shape].
     #[arg(long)]
     constraints: Option<usize>,
-    /// Give the pipes heights and a specification, whose three rows are further shapes.
+    /// Leave out the heights, the specification's rows and the risers, which come on top of the shapes and constraints asked for.
+    /// A script is the same either way.
     #[arg(long)]
-    specs: bool,
+    flat: bool,
     /// The layout's seed.
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -105,7 +106,7 @@ impl LayoutArgs {
         };
         let ship = Ship::generate(shapes, self.constraints.unwrap_or(constraints), self.seed)?;
         let ship =
-            ship.with_attributes(self.attributes.map_or(attributes, usize::from)).with_specs(self.specs);
+            ship.with_attributes(self.attributes.map_or(attributes, usize::from)).with_specs(!self.flat);
         Ok(Slipway::new(ship, self.knots.into(), &self.habits, self.seed))
     }
 }

@@ -33,9 +33,15 @@ fn is_for_a_tie_left_out(file: &str, problem: &str) -> bool {
 
 #[test]
 fn a_ship_with_a_specification_has_no_problem_either() {
-    for (shapes, seed) in [(1200, 1), (5003, 2)] {
+    for (shapes, seed) in [(300, 3), (1200, 1), (5003, 2)] {
         let ship = Ship::generate(shapes, Ship::usual_constraints(shapes), seed).unwrap().with_specs(true);
-        assert!(file(&ship).contains(r#""spec":"EXAMPLE","z1":600"#));
+        assert!(file(&ship).contains(r#""spec":"EXAMPLE","z1":600"#) && file(&ship).contains(r#""z2":2400"#));
+        let flat = Ship::generate(shapes, Ship::usual_constraints(shapes), seed).unwrap();
+        let script = |ship| {
+            let options = loft_workload::script::Options::new(6, 300, 2);
+            Vec::from_iter(loft_workload::script::Script::new(ship, options).unwrap())
+        };
+        assert!(script(&ship) == script(&flat));
         assert_eq!(problems(&ship), [""; 0]);
     }
 }

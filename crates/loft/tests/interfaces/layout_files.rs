@@ -80,7 +80,11 @@ fn a_generated_layout_survives_the_round_trip_and_passes_the_checker() {
         (output.status.code(), serde_json::from_slice::<Value>(&output.stdout).unwrap())
     };
     let (status, summary) = check(&export);
-    assert_eq!((status, &summary["shapes"], &summary["violated"]), (Some(0), &json!(3000), &json!(0)));
+    let further = layout.matches(r#""end_open":"vent""#).count() + layout.matches("spec_row").count();
+    assert_eq!(
+        (status, &summary["shapes"], &summary["violated"]),
+        (Some(0), &json!(3000 + further), &json!(0))
+    );
     let (status, summary) = check(export.split_once('\n').unwrap().1);
     assert!(status == Some(1) && summary["dangling"] != 0, "{summary}");
 }

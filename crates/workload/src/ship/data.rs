@@ -9,7 +9,7 @@ use rand_chacha::ChaCha8Rng;
 use serde_json::Value;
 
 use super::catalogue::{Kind, System};
-use super::sheet::Shape;
+use super::sheet::{Shape, plus};
 
 const MATERIALS: &[&str] =
     &["P235GH", "316L", "CuNi 90/10", "GRE", "galvanised steel", "254 SMO", "PE100", "titanium grade 2"];
@@ -22,6 +22,9 @@ const SPOOLS_PER_DRAWING: usize = 14;
 const SPEC: &str = "EXAMPLE";
 const LOWEST_PIPES_MM: usize = 600;
 const DECK_HEIGHT_MM: usize = 2800;
+const VENT_HEIGHT_MM: u64 = 1800;
+/// From the start of its pipe, which leaves room for two tees before it and a flange after it.
+const VENT_PLACE_MM: i64 = 225;
 const BLOCK_LENGTH_MM: i64 = 16_000;
 
 /// The first `count` further attributes of the shape that was drawn at `index`.
@@ -87,6 +90,37 @@ pub(super) fn specify(shape: &Shape, deck: usize, line: &mut Value) {
             line[end] = (LOWEST_PIPES_MM + DECK_HEIGHT_MM * deck).into();
         }
     }
+}
+
+fn vent_offset(pipe: &Shape) -> i64 {
+    VENT_PLACE_MM * (pipe.geometry[2] - pipe.geometry[0]).signum()
+}
+
+/// The line of a riser that stands on a level pipe, from the line of that.
+pub(super) fn vent(pipe: &Shape, mut line: Value) -> Value {
+    line["shape"] = format!("R{}", pipe.id).into();
+    for end in ["x1", "x2"] {
+        line[end] = (pipe.geometry[0] + vent_offset(pipe)).into();
+    }
+    line["z2"] = line["z1"].as_u64().map(|it| it + VENT_HEIGHT_MM).into();
+    line["end_open"] = "vent".into();
+    line.as_object_mut().and_then(|it| it.remove("start_open"));
+    line
+}
+
+/// The constraints by which that follows its pipe, and moves nothing else.
+pub(super) fn vent_ties(pipe: &Shape) -> [Value; 4] {
+    let id = &pipe.id;
+    let leaders = [
+        ("x1", format!("{id}.x1{}", plus(vent_offset(pipe) * 1000))),
+        ("y1", format!("{id}.y1")),
+        ("x2", format!("R{id}.x1")),
+        ("y2", format!("R{id}.y1")),
+    ];
+    leaders.map(|(field, leader)| {
+        let (name, own) = (format!("R{id}_{field}"), format!("R{id}.{field}"));
+        serde_json::json!({"constraint": name, "eq": format!("{own} = {leader}"), "adjust": [own]})
+    })
 }
 
 /// A number below `bound`. Each doubling of its size is about as likely as the last, so 0 is the most common.

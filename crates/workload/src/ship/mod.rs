@@ -48,6 +48,8 @@ pub struct Ship {
     pub(crate) blocks: Vec<Block>,
     /// How many shapes had been drawn as each deck was finished.
     deck_ends: Vec<usize>,
+    /// The pipes that have a vent, if it has heights.
+    vented: Vec<usize>,
     seed: u64,
     attributes: usize,
     has_specs: bool,
@@ -88,7 +90,9 @@ impl Ship {
         }
         units
             .retain(|unit| [unit.handle, unit.tag, unit.valve].iter().all(|&shape| sheet.shapes[shape].kept));
-        Ok(Ship { sheet, units, blocks, deck_ends, seed, attributes: 0, has_specs: false })
+        let vented = rooms.iter().flat_map(|it| &it.blind_ends).copied();
+        let vented = vented.filter(|&it| sheet.shapes[it].kept).collect();
+        Ok(Ship { sheet, units, blocks, deck_ends, vented, seed, attributes: 0, has_specs: false })
     }
 
     /// Gives each shape so many further attributes: its material, spool, weight and so on. Nothing else changes.
@@ -96,7 +100,8 @@ impl Ship {
         Ship { attributes, ..self }
     }
 
-    /// Gives its pipes a specification, whose rows are further shapes, and each deck's pipes a height.
+    /// Gives its pipes a specification, each deck's pipes a height, and each header a riser. The rows, the risers
+    /// and their ties are further shapes and constraints, which no script names.
     pub fn with_specs(self, has_specs: bool) -> Ship {
         Ship { has_specs, ..self }
     }
@@ -107,11 +112,15 @@ impl Ship {
         let mut shapes: Vec<_> = sheet.shapes.iter().enumerate().filter(|(_, shape)| shape.kept).collect();
         shapes.sort_by_key(|(_, shape)| shape.kind.layer());
         let constraints = (0..sheet.constraints.len()).filter(|&index| sheet.constraints[index].kept);
+        let vents = self.vented.iter().filter(|_| self.has_specs);
+        let ties = vents.clone().flat_map(|&it| data::vent_ties(&sheet.shapes[it]));
         shapes
             .into_iter()
             .map(|(index, _)| self.shape_json(index))
+            .chain(vents.map(|&it| data::vent(&sheet.shapes[it], self.shape_json(it))))
             .chain(data::spec_rows().filter(|_| self.has_specs))
             .chain(constraints.map(|index| sheet.constraint_json(index)))
+            .chain(ties)
     }
 
     fn shape_json(&self, index: usize) -> Value {

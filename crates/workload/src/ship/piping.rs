@@ -29,6 +29,8 @@ pub(crate) struct Room {
     pub pieces: [Vec<Piece>; 2],
     /// The units on each header.
     pub headers: Vec<Range<usize>>,
+    /// The last pipe of each.
+    pub blind_ends: Vec<usize>,
 }
 
 #[derive(Clone, Copy)]
@@ -71,8 +73,13 @@ impl<'a> Fitter<'a> {
         let mut rooms = Vec::new();
         for pair in self.deck.bulkheads.windows(2) {
             for side in [-1, 1] {
-                let mut room =
-                    Room { deck: deck_index, side, pieces: Default::default(), headers: Vec::new() };
+                let mut room = Room {
+                    deck: deck_index,
+                    side,
+                    pieces: Default::default(),
+                    headers: Vec::new(),
+                    blind_ends: Vec::new(),
+                };
                 self.fit_room(&mut room, pair[0].1, pair[1].1);
                 rooms.push(room);
             }
@@ -163,6 +170,7 @@ impl<'a> Fitter<'a> {
         }
         let blind_end = self.pen.spool(from, along, 400);
         self.pen.flange(blind_end, 0);
+        room.blind_ends.push(blind_end.pipe);
         room.headers.push(first_unit..self.units.len());
     }
 
