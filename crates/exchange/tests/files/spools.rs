@@ -13,12 +13,21 @@ fn list(layout: &Layout, query: Option<&str>) -> serde_json::Value {
     serde_json::from_slice(&file).unwrap()
 }
 
+/// Some words, with the place that each spool starts at for its code.
+fn by_places(words: &str) -> String {
+    let marks = ["1", "2", "3", "F", "F1", "F1.2", "F3"];
+    let places =
+        ["A", "B", "P1", "P2", "P4"].into_iter().flat_map(|pipe| marks.map(|it| format!("{pipe}/{it}")));
+    places
+        .fold(words.into(), |words: String, it| words.replace(&loft_piping::Spool::name_for(None, &it), &it))
+}
+
 /// Each with its pipes, its shop welds and field welds, and its length.
 fn spools(layout: &Layout) -> Vec<String> {
     let line = |it: &serde_json::Value| {
         let [name, pipes, shop, field, length] =
             ["name", "pipes", "welds", "field_welds", "length_mm"].map(|field| &it[field]);
-        format!("{name} {pipes} {shop}+{field} {length}").replace('"', "")
+        by_places(&format!("{name} {pipes} {shop}+{field} {length}").replace('"', ""))
     };
     list(layout, None)["spools"].as_array().unwrap().iter().map(line).collect()
 }
@@ -37,7 +46,7 @@ fn the_skid_is_split_at_its_flanges_and_by_the_longest_spool() {
         ]
     );
     assert_eq!(
-        paper(&layout, Listing::Cuts, &["id", "spool"])[..4],
+        Vec::from_iter(paper(&layout, Listing::Cuts, &["id", "spool"]).iter().map(|it| by_places(it)))[..4],
         ["P3 P2/1", "P1 P1/F1", "P1 P1/F3", "R1 P1/F3"]
     );
     assert_eq!(list(&layout, Some("id = R1"))["spools"], json!([list(&layout, None)["spools"][1]]));
@@ -83,7 +92,8 @@ fn remade(old: &Layout, new: &Layout) -> Vec<String> {
         Remake::Added => format!("+{name}"),
         Remake::Changed => name,
     };
-    spools_to_remake([(old, &|_| true), (new, &|_| true)]).unwrap().into_iter().map(word).collect()
+    let all = spools_to_remake([(old, &|_| true), (new, &|_| true)]).unwrap();
+    all.into_iter().map(|it| by_places(&word(it))).collect()
 }
 
 #[test]
@@ -178,6 +188,7 @@ fn the_spools_of_a_line_go_by_its_tag_and_keep_their_names() {
         Vec::from_iter(spools(layout).iter().map(|it| it.split(' ').next().unwrap().to_owned()))
     };
     let mut old = skid();
+    assert_eq!(list(&old, None)["spools"][0]["name"], "V64P52/GNTRJQ");
     set(&mut old, json!({"P1.tag": "50-BA-101", "P2.label": "50-BA-101", "P4.label": "to the deck"}));
     // A later release must give the same codes.
     assert_eq!(

@@ -94,10 +94,14 @@ fn a_specification_is_imported_released_and_frozen_with_the_pipes_that_it_cuts()
         comparison.contains("spec/CS150/50") && comparison.contains("spools: 0 removed, 0 added, 2 changed"),
         "{comparison}"
     );
-    assert_eq!(api.get("releases/r1/compare")["spools"][0], json!({"spool": "P1/F3", "how": "changed"}));
+    let name = |place| loft_piping::Spool::name_for(None, place);
+    assert_eq!(
+        api.get("releases/r1/compare")["spools"][0],
+        json!({"spool": name("P1/F3"), "how": "changed"})
+    );
     let spools: Value = run(&["spools", "--json", "--release", "r1"]).parse().unwrap();
     assert_eq!((&spools, &spools["spools"][0]["welds"]), (&api.get("spools?release=r1"), &json!(2)));
-    assert!(run(&["spools"]).contains("P4/1"));
+    assert!(run(&["spools"]).contains(&name("P4/1")));
     let pcf = run(&["release", "export", "r1", "--format", "pcf"]);
     assert!(pcf.contains("ATTRIBUTE2 release r1 digest"), "{pcf}");
     assert_eq!(api.text("releases/r1/export?format=pcf", None), (200, pcf));

@@ -18,7 +18,7 @@ const SLACK: i64 = 5 * ROUNDING;
 
 /// Components that the shop welds together.
 pub struct Spool {
-    /// Its oldest pipe's id and what its first piece of that comes after, or if that has a line, the line and a code for those.
+    /// It [follows from](Self::name_for) its oldest pipe, and what its first piece of that comes after.
     pub name: String,
     /// Their places, in order.
     pub components: Vec<usize>,
@@ -26,11 +26,25 @@ pub struct Spool {
     pub length: i64,
 }
 
-/// Six characters that stand for a text in every release. None is easily read as another.
-fn code_of(text: &str) -> String {
+/// So many characters that stand for a text in every release. None is easily read as another.
+fn code_of(text: &str, length: usize) -> String {
     const DIGITS: &[u8; 32] = b"0123456789ABCDEFGHJKMNPQRSTVWXYZ";
     let hash = blake3::hash(text.as_bytes());
-    hash.as_bytes()[..6].iter().map(|&it| char::from(DIGITS[usize::from(it) % DIGITS.len()])).collect()
+    hash.as_bytes()[..length].iter().map(|&it| char::from(DIGITS[usize::from(it) % DIGITS.len()])).collect()
+}
+
+impl Spool {
+    /// The name of the one that starts at a place: a pipe's id, `/`, and what the piece comes after. With no line, the code
+    /// is longer, since it has to differ from all others in the ship.
+    pub fn name_for(line: Option<&str>, place: &str) -> String {
+        match line {
+            Some(line) => format!("{line:.80}/{}", code_of(place, 6)),
+            None => {
+                let code = code_of(place, 12);
+                format!("{}/{}", &code[6..], &code[..6])
+            }
+        }
+    }
 }
 
 impl<'a> Component<'a> {
@@ -142,10 +156,8 @@ impl<'a> Works<'a> {
             let components = spool.components.iter().map(|&at| &self.components[at]);
             let first =
                 components.min_by_key(|it| !matches!(it.item, Item::Piece)).expect("it has a component");
-            let by_ids = format!("{}/{}", first.pipe.name(), first.mark);
-            spool.name = stated_tag(first.pipe)
-                .map(|line| format!("{line:.80}/{}", code_of(&by_ids)))
-                .unwrap_or(by_ids);
+            let place = format!("{}/{}", first.pipe.name(), first.mark);
+            spool.name = Spool::name_for(stated_tag(first.pipe).as_deref(), &place);
         }
     }
 

@@ -50,7 +50,7 @@ fn beyond(making: &Making, component: &Component, port: usize) -> String {
     let (works, port) = (&making.works, component.ports[port]);
     let name = |it: &Component| match (it.spool, &it.item) {
         (Some(spool), _) => format!("spool {}", works.spools[spool].name),
-        (None, Item::Placed(seat, _)) => seat.fitting.map_or(seat.name.to_string(), called),
+        (None, Item::Placed(seat, _)) => seat.fitting.map_or("a fitting".into(), called),
         (None, _) => format!("a loose {}", making.title_of(it)),
     };
     if let Some(next) = port.next.map(|it| name(&works.components[it])) {
