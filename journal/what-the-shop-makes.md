@@ -64,7 +64,9 @@ An edit that brings a deleted shape back does not turn them on, or an Undo would
 | An export ends with a line that says they count, and an export without it is old | `grep` or `head` of a new export drops the line, and the risers with it. Scripts meet a new kind of line |
 | **Loft writes them before `label` where they count** | Chosen. Every earlier release wrote all standard attributes first, even empty ones, and with no spaces. So each old line already says "off", with the bytes that it has, and a new release's digest covers what counts. A drawing's data does the same round `kind` |
 
-A line of somebody's own can have that form by chance, and an export can have a line added, so the majority of lines decides whose file it is. A script that rewrites an old file's lines makes it its own. Nothing can tell that from a new file, so the import says that it has turned them on.
+A line of somebody's own can have that form by chance, and an export can have a line added, so the majority of lines decides whose file it is. A script that rewrote an old file's lines at first made it its own, on the guess that nothing could tell that from a new file. `jq -S`, `jq 'del(.part)'` and Python's `json.dumps` each did so, and a pipe of 3,000 with an old `z2` of 4,000 would be cut at 5,000, with no word in a layout where heights count already. But an export's constraints say what they compute, and all three leave that. Such a file is now read by its places too, and a place that is not clearly early means off: papers say so, and a layout that counts them refuses the file. A sorted new export pays for that with a line. With no `computes` left, it is still its author's own.
+
+The clipboard had been forgotten, and turned heights on in a fresh layout. It now starts with `leave_off` where that applies.
 
 ## Heights are not tied
 
@@ -79,9 +81,13 @@ Pieces are cut first, from each pipe alone, and spools only group them. So no cu
 | Walk each run from one end, and stop at the limit | One longer piece at the start shifts every later spool, and a tree has no one end |
 | **By each weld's own neighbours: flanges, fittings that touch, short pieces** | A change moves only the welds that compete with it. It leaves more spools than the best packing would |
 
-A name is the oldest pipe and the drawn fitting before its piece. Plain numbers along the pipe were the first idea: a valve put in near its start would have renamed all that follow. A hash has no internal id in it, but nobody could find it on the drawing.
+A name is the oldest pipe and the drawn fitting before its piece. Plain numbers along the pipe were the first idea: a valve put in near its start would have renamed all that follow. A hash has no internal id in it, but nobody could find it on the drawing. So a spool with no line was first called `P1/F3`, which for drawn piping is `P3_kqzt/F1_gxbl`. It now has twelve characters of the hash, and the cut list leads from those to the pipe. Six would give some 75 clashes among 400,000 spools. Its system or bore in front would have renamed it when those change.
 
 Whether an old spool can serve is asked of its points: their distances from four that are well spread, and the side of the plane that the fourth is on. Distances alone pass a mirror image, which is another spool.
+
+## The generated ship
+
+Risers that counted towards `--shapes` would have thinned other shapes out, and changed every script, so that none could be played to two versions. They are further lines instead, tied one way to the rigid last pipe of each header. The decks lie side by side in the plan, so no riser can join two.
 
 ## PCF
 
@@ -95,7 +101,7 @@ Extended to spools, it found a fault at seed 32: the two ends of a bend of 0.6°
 
 ## Time
 
-On a generated ship of a million shapes with `--specs`, in a test build on a machine at a load of 170, one block's cut list (1,056 rows) took 1.6 s of the server's processor time with `--no-sync`. With the default sync it took 7.1 to 7.5 s, and a bill of no shapes took as long: that is the server's check of the whole layout before any paper, and not the derivation. So the aim of 2 s is missed there.
+On a generated ship of a million shapes with a specification, in a test build on a machine at a load of 170, one block's cut list (1,056 rows) took 1.6 s of the server's processor time with `--no-sync`. With the default sync it took 7.1 to 7.5 s, and a bill of no shapes took as long: that is the server's check of the whole layout before any paper, and not the derivation. So the aim of 2 s is missed there.
 
 ## A slight turn
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use loft_authoring::{enforcer_of, relating, wanted_by};
 use loft_layout::{
-    AsTyped, AttributeView, CheckView, ConstraintView, Field, Layout, Request, ShapeView, Value,
+    AsTyped, AttributeView, CheckView, ConstraintView, Field, Layout, Reading, Request, ShapeView, Value,
     attribute_name, attributes_in, rename_shapes, shift_equation, split_attribute,
 };
 use loft_piping::{AGAINST, FACING, MOUNTS, ShapePiping};
@@ -106,6 +106,8 @@ impl Editor {
                 checks.entry(check.id()).or_insert_with(|| lasting(layout, restating(&check), is_copied));
             }
         }
+        let is_off = |&reading: &Reading| shapes.iter().any(|it| it.passes_over(reading));
+        let left_off = Vec::from_iter(Reading::ALL.into_iter().filter(is_off).map(Request::LeaveOff));
         let requests = shapes.into_iter().map(|shape| {
             // A copy is on the copy of what its original is on, or else on nothing.
             let is_kept =
@@ -124,7 +126,8 @@ impl Editor {
             }
             request
         });
-        Request::Batch(requests.chain(constraints.into_values()).chain(checks.into_values()).collect())
+        let ties = constraints.into_values().chain(checks.into_values());
+        Request::Batch(left_off.into_iter().chain(requests).chain(ties).collect())
     }
 
     pub(crate) fn copy(&mut self, layout: &Layout) -> Option<String> {
@@ -245,6 +248,7 @@ impl Editor {
                     let check = ids.remove(check).unwrap_or_else(|| self.names.fresh(layout, "k"));
                     requests.push(Request::Check { check, rule });
                 }
+                Request::LeaveOff(_) => requests.push(item.clone()),
                 _ => {}
             }
         }
@@ -326,7 +330,9 @@ fn readout_changes(host: &mut impl Host, requests: &[Request]) -> FxHashMap<Stri
     if readouts.is_empty() {
         return changes;
     }
-    let is_tried = |it: &&Request| matches!(it, Request::Create { .. }) || readout_of(it).is_some();
+    let is_tried = |it: &&Request| {
+        matches!(it, Request::Create { .. } | Request::LeaveOff(_)) || readout_of(it).is_some()
+    };
     _ = host.foresee(&Request::Batch(requests.iter().filter(is_tried).cloned().collect()), &mut |layout| {
         for request in requests {
             let Request::Create { shape, values, .. } = request else { continue };

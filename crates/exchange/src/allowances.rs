@@ -6,11 +6,6 @@ use loft_piping::spec::spec_of;
 /// What stands for the specification of a pipe that has none.
 const NO_SPEC: &str = "none: no specification";
 
-/// Whether a shape has an attribute that would count if it were turned on.
-pub fn is_passed_over(shape: ShapeView, reading: Reading) -> bool {
-    !shape.layout().reads(reading) && reading.names().iter().any(|name| shape.attribute(name).is_some())
-}
-
 /// A sheet names so many pipes that have no specification.
 const MOST_NAMED: usize = 12;
 
@@ -31,7 +26,7 @@ pub fn remark_on<'a>(pipes: impl Iterator<Item = ShapeView<'a>> + Clone) -> Stri
     };
     for (reading, word) in Reading::ALL.into_iter().zip(["Heights", "Specs"]) {
         sentences.extend(
-            pipes.clone().any(|it| is_passed_over(it, reading)).then(|| format!("{word} are not turned on.")),
+            pipes.clone().any(|it| it.passes_over(reading)).then(|| format!("{word} are not turned on.")),
         );
     }
     sentences.join(" ")
@@ -41,10 +36,10 @@ pub fn remark_on<'a>(pipes: impl Iterator<Item = ShapeView<'a>> + Clone) -> Stri
 pub fn allowances_of(pipe: ShapeView) -> String {
     let spec = match spec_of(pipe) {
         Some(name) => name,
-        None if is_passed_over(pipe, Reading::Specs) => "none: specs are not turned on".into(),
+        None if pipe.passes_over(Reading::Specs) => "none: specs are not turned on".into(),
         None => NO_SPEC.into(),
     };
-    if is_passed_over(pipe, Reading::Heights) {
+    if pipe.passes_over(Reading::Heights) {
         format!("{spec}; heights are not turned on")
     } else {
         spec.into()

@@ -1,7 +1,8 @@
 //! What a file says of the attributes that have had a [meaning](Reading) only since 0.6.0.
 //!
 //! Older files cannot change, and have those attributes among the last. So Loft writes them early where they count, and a shape
-//! that it has written tells by their place. In anybody else's file they count. A line can say otherwise of a whole file.
+//! that it has written tells by their place. So does an export that a script has rewritten, where a place that is
+//! not clearly early says that they do not. In anybody else's file they count. A line can say otherwise of a whole file.
 
 use std::borrow::Cow;
 
@@ -35,6 +36,12 @@ struct Said {
     off: bool,
 }
 
+impl Said {
+    fn or(self, other: Self) -> Self {
+        Self { on: self.on || other.on, off: self.off || other.off }
+    }
+}
+
 /// The evidence in some part of a file.
 #[derive(Clone, Copy, Default)]
 pub struct Meanings {
@@ -42,6 +49,12 @@ pub struct Meanings {
     by_line: [Said; Reading::ALL.len()],
     /// How many more of its lines are not as Loft writes them, than are. One can be so by chance, or have been edited.
     foreign_lead: isize,
+    /// The same for its shapes alone.
+    rewritten_lead: isize,
+    /// How many more of its constraints say what they compute, as an export's do, than do not.
+    exported_lead: isize,
+    /// By the places in the shapes that are not as Loft writes them.
+    by_other_place: [Said; Reading::ALL.len()],
 }
 
 impl Meanings {
@@ -66,8 +79,13 @@ impl Meanings {
             names.skip(2).take(standard.len()).eq(standard.iter().map(Field::name))
         };
         match text.starts_with(r#"{"shape":""#) && (is_whole(true) || is_whole(false)) {
-            true => self.add(Self::of_own(shape, DIVIDER)),
-            false => self.foreign_lead += 1,
+            true => self.add(Self { rewritten_lead: -1, ..Self::of_own(shape, DIVIDER) }),
+            false => {
+                // With no label, no place is clearly early.
+                let divider = if shape.has(DIVIDER) { DIVIDER } else { shape.names().next().unwrap_or("") };
+                let by_other_place = Self::of_own(shape, divider).by_place;
+                self.add(Self { foreign_lead: 1, rewritten_lead: 1, by_other_place, ..Self::default() })
+            }
         }
     }
 
@@ -75,6 +93,7 @@ impl Meanings {
     pub(crate) fn hear_constraint(&mut self, text: &str, constraint: &Object) {
         let is_own = text.starts_with(r#"{"constraint":""#) && constraint.has("computes");
         self.foreign_lead += if is_own { -1 } else { 1 };
+        self.exported_lead += if constraint.has("computes") { 1 } else { -1 };
     }
 
     /// Whether a line is about them.
@@ -93,19 +112,25 @@ impl Meanings {
 
     /// Takes in that of another part.
     pub fn add(&mut self, other: Self) {
-        let own = self.by_place.iter_mut().chain(&mut self.by_line);
-        for (own, other) in own.zip(other.by_place.into_iter().chain(other.by_line)) {
-            *own = Said { on: own.on || other.on, off: own.off || other.off };
+        let own = self.by_place.iter_mut().chain(&mut self.by_line).chain(&mut self.by_other_place);
+        for (own, other) in
+            own.zip(other.by_place.into_iter().chain(other.by_line).chain(other.by_other_place))
+        {
+            *own = own.or(other);
         }
         self.foreign_lead += other.foreign_lead;
+        self.rewritten_lead += other.rewritten_lead;
+        self.exported_lead += other.exported_lead;
     }
 
     /// Whether some attributes counted where the file comes from, if it tells. Fails if it says both.
     pub fn count(&self, reading: Reading) -> Result<Option<bool>, FormatError> {
-        let [line, place] = [self.by_line, self.by_place].map(|it| it[reading as usize]);
-        Ok(match place {
+        let [line, place, other] =
+            [self.by_line, self.by_place, self.by_other_place].map(|it| it[reading as usize]);
+        let is_rewritten = self.rewritten_lead >= 0 && self.exported_lead > 0;
+        Ok(match if is_rewritten { place.or(other) } else { place } {
             _ if line.on || line.off => Some(line.on),
-            _ if self.foreign_lead >= 0 => None,
+            _ if self.foreign_lead >= 0 && !is_rewritten => None,
             Said { on: true, off: true } => {
                 let what = reading.as_str();
                 return Err(FormatError::new(format!(

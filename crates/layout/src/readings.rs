@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Layout;
+use crate::{Layout, ShapeView};
 
 /// Some attributes, and what Loft takes them for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -49,6 +49,13 @@ impl std::str::FromStr for Reading {
     fn from_str(word: &str) -> Result<Self, String> {
         let found = Self::ALL.into_iter().find(|it| it.as_str() == word);
         found.ok_or_else(|| "what can be turned on is heights or specs".into())
+    }
+}
+
+impl ShapeView<'_> {
+    /// Whether it has one of some attributes, and they do not count.
+    pub fn passes_over(&self, reading: Reading) -> bool {
+        !self.layout().reads(reading) && reading.names().iter().any(|name| self.attribute(name).is_some())
     }
 }
 

@@ -21,8 +21,8 @@ impl Draft<'_> {
         if self.layout.reads(reading) {
             let (what, names) = (reading.as_str(), reading.names().join(", "));
             let cause = format!(
-                "{what} count in this layout, and did not where this comes from. If its {names} mean the same, end \
-                 its layout file with {{\"turned_on\":\"{what}\"}}, or else rename them"
+                "{what} count in this layout, and did not where this comes from. If its {names} mean the same, turn \
+                 them on there, or end its layout file with {{\"turned_on\":\"{what}\"}}, or else rename them"
             );
             return Err(Refusal::new(Reason::Conflict, cause));
         }

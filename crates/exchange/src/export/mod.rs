@@ -30,7 +30,6 @@ use self::parts::Columns;
 use self::pdf::tiles::{Paper, Reduction};
 use self::sheet::Sheet;
 use crate::Caveat;
-use crate::allowances::is_passed_over;
 use crate::spools::Making;
 
 /// A format that a layout can be written in.
@@ -330,7 +329,7 @@ fn layout_file(
     let is_off = |&reading: &Reading| {
         !is_released
             && layout.passes_over(reading)
-            && layout.shapes().any(|it| holds(it) && is_passed_over(it, reading))
+            && layout.shapes().any(|it| holds(it) && it.passes_over(reading))
     };
     Reading::ALL
         .into_iter()

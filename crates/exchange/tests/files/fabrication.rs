@@ -326,6 +326,19 @@ fn nor_with_a_shape_that_never_had_a_size() {
 }
 
 #[test]
+#[should_panic(expected = "the thaw has hidden it")]
+fn a_shape_that_was_given_no_size_on_purpose_is_still_flat_after_a_thaw() {
+    let mut layout = Layout::new();
+    edit(&mut layout, json!({"op": "create", "shape": "A", "kind": "box", "w": 50, "h": 50}));
+    set(&mut layout, json!({"A.w": 0, "A.h": 0}));
+    freeze(&mut layout, "id = A");
+    assert_eq!(problems(&layout), ["flat: A has no width"]);
+    edit(&mut layout, json!({"op": "thaw", "freeze": "block"}));
+    judge(&mut layout);
+    assert_eq!(problems(&layout), ["flat: A has no width"], "the thaw has hidden it");
+}
+
+#[test]
 fn no_change_of_a_specification_recuts_a_frozen_pipe_without_a_problem() {
     let mut layout = piping(&[MAIN, ([2000, 0, 0], [2000, 1000, 0], 100), ([0, 900, 0], [900, 900, 0], 80)]);
     import_spec(&mut layout, "CS150", &SPEC.replace(",6000,6000", ",,")).unwrap();
@@ -601,6 +614,34 @@ fn a_file_that_0_5_0_wrote_keeps_its_bytes_and_its_meaning() {
     let mixed = export(&skid(), Format::Jsonl, None) + OLD_FILE;
     assert!(refusal("mixed.jsonl", &mixed).contains("count in some of its shapes"));
     assert!(open("mixed.jsonl", mixed + consent).0.reads(Reading::Heights));
+}
+
+#[test]
+fn an_export_that_a_script_has_rewritten_never_gains_a_meaning() {
+    type Rewrite = fn(&str) -> String;
+    let spaced: Rewrite = |line| line.replace("\":", "\": ");
+    let trimmed: Rewrite = |line| line.replace(r#","part":"""#, "");
+    let bare: Rewrite = |line| line.replace(r#","label":"","part":"""#, "");
+    let sorted: Rewrite = |line| {
+        json!(serde_json::from_str::<std::collections::BTreeMap<String, serde_json::Value>>(line).unwrap())
+            .to_string()
+    };
+    let (mut old, tie) = (stored(2), json!({"op": "define", "constraint": "c", "eq": "P0.y2 = P0.y1"}));
+    edit(&mut old, tie);
+    let released = |layout: &Layout, rewrite: Rewrite| {
+        let mut file = Vec::new();
+        loft_exchange::export_released(layout, &"has kind".parse().unwrap(), &mut file).unwrap();
+        String::from_iter(String::from_utf8(file).unwrap().lines().map(|it| rewrite(it) + "\n"))
+    };
+    for rewrite in [spaced, trimmed, bare, sorted] {
+        let file = released(&old, rewrite);
+        assert_eq!(said(&open("old.jsonl", &file).0), said(&old), "{file}");
+        assert!(import(&mut skid(), "old.jsonl", &file).unwrap_err().contains("turned_on"), "{file}");
+    }
+    // Where they counted, they still do while their place shows it.
+    for rewrite in [spaced, trimmed] {
+        assert_eq!(said(&open("new.jsonl", released(&skid(), rewrite)).0), said(&skid()));
+    }
 }
 
 #[test]
