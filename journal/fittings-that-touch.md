@@ -25,3 +25,5 @@ An old offset counts from the middle, so old fittings that touch get their seats
 A script that states two seats from different ends is told while they touch. If it stretches the pipe without looking, it gets the distances that it asked for.
 
 The test of two people's gestures now measures every pair that touched, and needed no new gesture to fail.
+
+Its leave for an undo at first covered any pair that had ever been apart, at any gap. Now they must be back at a gap that they once had.

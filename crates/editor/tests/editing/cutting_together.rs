@@ -224,7 +224,7 @@ fn either_a_problem_is_listed_or_lengths_and_order_are_as_they_were_made() {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let start = if seed % 2 == 0 { Desk::with_main().0 } else { Desk::new(&OLD_PLANT) };
         let (mut sound, mut before) = (start.host.layout.clone(), places(&start));
-        let (mut apart, mut met) = (gaps(&start, &before), BTreeSet::new());
+        let (mut apart, mut met) = (gaps(&start, &before), Vec::new());
         let mut people = [2, 3].map(|seed| Person::opening(&sound, seed));
         for step in 0..50 {
             let (mut dragged, acting) =
@@ -251,10 +251,14 @@ fn either_a_problem_is_listed_or_lengths_and_order_are_as_they_were_made() {
             }
             let (desk, after) = (&people[0].desk, places(&people[0].desk));
             let gaps = gaps(desk, &after);
-            // To undo the stretch that brought two together parts them again.
+            // To undo the stretch that brought two together parts them again, by as much as they once were.
             let has_undone = !is_sound || acting.iter().any(|&who| people[who].has_undone);
-            met.extend(apart.iter().filter(|it| *it.1 > 5.0).map(|it| it.0.clone()));
-            apart.retain(|pair, _| !(has_undone && met.contains(pair)));
+            met.extend(apart.iter().filter(|it| *it.1 > 5.0).map(|(pair, gap)| (pair.clone(), *gap)));
+            let is_back = |pair: &[String; 3]| {
+                met.iter()
+                    .any(|it| it.0 == *pair && gaps.get(pair).is_some_and(|gap| (gap - it.1).abs() < 0.01))
+            };
+            apart.retain(|pair, _| !(has_undone && is_back(pair)));
             let counts = measure(desk).and_then(|lengths| {
                 Ok((lengths, compare(&before, &after, &dragged)?, count_touching(&apart, &gaps, &dragged)?))
             });

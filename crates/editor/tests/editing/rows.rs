@@ -138,6 +138,16 @@ fn a_script_that_seats_two_against_each_other_from_both_ends_is_told() {
 }
 
 #[test]
+#[should_panic(expected = "they have parted unlisted")]
+fn so_is_one_that_then_stretches_the_pipe_without_looking() {
+    let (mut desk, [_, flange]) = straddling(true);
+    let values = json!({format!("{flange}.sits_at"): -480, format!("{flange}.sits_against"): ""});
+    desk.edit(json!({"op": "set", "values": values}));
+    desk.stretch("x2", 2000);
+    assert!(desk.cuts("P").len() == 2 || !desk.wrongs().is_empty(), "they have parted unlisted");
+}
+
+#[test]
 fn a_copy_of_a_row_is_watched_as_that_is() {
     let (mut desk, [valve, flange]) = straddling(true);
     desk.select(&["P", &valve, &flange]);
