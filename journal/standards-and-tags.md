@@ -30,3 +30,7 @@ No attribute meant that. Ids that the editor makes are no tags, and people type 
 | **`tag`, or else a label that has a tag's form and is no part number or size** | Chosen. It can be wrong for a model's name, such as `NB50`. That gives a problem too many, and a `tag` ends it |
 
 Shared tags are found by one scan of two columns, in the first part of the search for problems.
+
+## Repeat from a script
+
+A repeat is more than its clip: the editor then seats the copies on the pipes under them, ranks them, and keeps their rows together, in further edits. So it could not be a `Request`, which `authoring` would have to carry out below the editor, and a second copy of that logic would drift. The client and the API run an editor with no screen on a clone of the layout, and send all that it did as one edit. A test holds the two results equal. The price is the clone and the editor's index, for each request.

@@ -465,7 +465,7 @@ paths:
         description: At most 256 KiB.
         content:
           application/json:
-            schema: { $ref: "#/components/schemas/Edit" }
+            schema: { oneOf: [{ $ref: "#/components/schemas/Edit" }, { $ref: "#/components/schemas/Repeat" }] }
             example: { op: create, shape: V1, kind: valve, w: 120, h: 80, label: Sea chest }
       responses:
         "200":
@@ -1722,6 +1722,22 @@ components:
         later: { type: array, items: { $ref: "#/components/schemas/Edit" }, description: "From `inbox/restore`: ties to shapes that are still deleted." }
         left_out: { type: array, items: { type: string }, description: "From `inbox/restore` or a `mend`: why each part that it lacks would be refused." }
         held: { type: array, items: { type: string }, description: "The attributes that a `set` or a `move` cannot give their values, since they are locked or frozen." }
+        copies:
+          type: array
+          items: { type: object, additionalProperties: { $ref: "#/components/schemas/Name" } }
+          description: "From a `repeat`: for each copy, the ids of its shapes by those of their originals."
+
+    Repeat:
+      description: Copies of some shapes at a pitch, with their tags numbered on. It cannot be part of a batch.
+      type: object
+      required: [op, shapes, copies]
+      properties:
+        op: { const: repeat }
+        shapes: { type: array, minItems: 1, items: { $ref: "#/components/schemas/Name" } }
+        copies: { type: integer, minimum: 1, maximum: 1000 }
+        dx: { $ref: "#/components/schemas/Length" }
+        dy: { $ref: "#/components/schemas/Length" }
+      additionalProperties: false
 
     Edit:
       description: Atomic. No copy shows part of one.

@@ -8,10 +8,12 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
 use loft_access::{Author, Role};
+use loft_editor::{Repeat, Repeated};
 use loft_formats::{Object, ObjectWriter, event};
-use loft_layout::{Op, Request};
+use loft_layout::{Layout, Op, Request};
 use tokio::time::timeout;
 
+use crate::branches::{on_branch, step};
 use crate::call::{Answer, Call};
 use crate::draft::Seal;
 use crate::problem::Json;
@@ -34,6 +36,9 @@ pub async fn draft(
     body: Body,
 ) -> Answer {
     let text = call.text(body, MAX_EDIT_BYTES).await?;
+    if let Some(object) = Object::parse(&text).ok().filter(|it| it.op().as_deref() == Some(Repeat::OP)) {
+        return draft_repeat(&live, &seal, call, object).await;
+    }
     let request = loft_formats::parse_edit(&text);
     call.user.require_for_edit(|| request.as_ref().is_ok_and(Request::only_comments))?;
     let request = request?;
@@ -44,9 +49,8 @@ pub async fn draft(
         if let Some(branch) = branch {
             call.user.require(loft_access::Role::Editor)?;
             let now_us = live.time_us().await?;
-            let step =
-                move |layout: &mut _| Ok((crate::branches::step(layout, &branch, now_us, &request)?, ()));
-            return Ok(live.draft_with(call.user.author, step).await?.0);
+            let plan = move |layout: &mut _| Ok((step(layout, &branch, now_us, &request)?, ()));
+            return Ok(live.draft_with(call.user.author, plan).await?.0);
         }
         let request = match loft_authoring::needs_signing(&request) {
             true => live.read(move |layout| crate::freezes::signed(layout, &request, &permit)).await??,
@@ -56,6 +60,29 @@ pub async fn draft(
     };
     let draft = call.in_time("the layout, which is busy", drafting).await?;
     drafted(&seal, &draft).map(Json)
+}
+
+async fn draft_repeat(live: &Live, seal: &Seal, mut call: Call, mut object: Object<'_>) -> Answer {
+    call.user.require(Role::Editor)?;
+    let repeat = Repeat::read(&mut object)?;
+    object.take_raw("op");
+    loft_formats::pass_over_envelope(&mut object);
+    object.finish()?;
+    let branch = call.take_text("branch")?;
+    let live = catch_up_for_work(live, &mut call).await?;
+    let drafting = async {
+        let (now_us, has_roots) = (live.time_us().await?, live.host.level() >= loft_wire::Level::ROOTS);
+        let plan = move |layout: &mut Layout| {
+            let work_out = |shown: &Layout| repeat.work_out(shown, rand::random(), has_roots);
+            let Repeated { request, copies, left_out } = on_branch(layout, branch.clone(), work_out)??;
+            let posted = branch.map(|it| step(layout, &it, now_us, &request)).transpose()?;
+            Ok((posted.unwrap_or(request), (copies, left_out)))
+        };
+        live.draft_with(call.user.author, plan).await
+    };
+    let (mut draft, (copies, left_out)) = call.in_time("the layout, which is busy", drafting).await?;
+    draft.left_out.extend(left_out);
+    Ok(Json(drafted(seal, &draft)?.field("copies", &copies)))
 }
 
 /// The answer that hands out a draft.
@@ -135,7 +162,7 @@ fn draft_in(body: &str) -> Result<String, Problem> {
     }
     let sealed = object.require("draft", Object::take_str)?;
     // One from `inbox/restore` or `comments`, or with a plan, has these too.
-    ["later", "left_out", "held", "thread"]
+    ["later", "left_out", "held", "thread", "copies"]
         .into_iter()
         .chain(plans::FIELDS)
         .for_each(|name| _ = object.take_raw(name));

@@ -17,6 +17,7 @@ use loft_authoring::Restoration;
 use loft_branch::Branch;
 use loft_cluster::{ClusterFile, Node};
 use loft_copy::{Action, Applied, Config, Event, Held, LocalCopy, Owner, Report, SleepClock, Store};
+use loft_editor::{Copies, Repeat, Repeated};
 use loft_layout::{Correction, Layout, Reason, Refusal, Request, Verdict, Writer, WrittenBy};
 use loft_link::Connector;
 use loft_link::reqwest::{self, RequestBuilder, StatusCode};
@@ -304,6 +305,21 @@ impl Client {
         let outcome = edit(self);
         self.copy.shown_to_rehearse().return_keeps(loan);
         outcome
+    }
+
+    /// Makes copies of some shapes at a pitch, as one edit. An id means what it would in an [`edit`](Self::edit).
+    pub fn repeat(&mut self, mut repeat: Repeat) -> Result<(Applied, Copies), Refusal> {
+        let naming = Request::Move { shapes: repeat.shapes.clone(), dx: 0, dy: 0 };
+        self.given.check(&self.copy, &naming)?;
+        if let Some(Request::Move { shapes, .. }) = self.given.meant(&self.copy, &naming) {
+            repeat.shapes = shapes;
+        }
+        let has_roots = self.level() >= loft_wire::Level::ROOTS;
+        let Repeated { request, copies, left_out } =
+            repeat.work_out(self.layout(), rand::random(), has_roots)?;
+        let mut applied = self.edit_as_shown(&request)?;
+        applied.left_out.extend(left_out);
+        Ok((applied, copies))
     }
 
     /// The values of some attributes, with `None` for what is missing. An id means what it would in an [`edit`](Self::edit).

@@ -42,6 +42,7 @@ pub use import::{Import, Imported, Progress};
 pub use loft_authoring::{Authoring, Restoration, Restoring};
 pub use loft_cluster::ClusterFile;
 pub use loft_copy::{Applied, Event, Held, Matter, Report, STRANDED, Side};
+pub use loft_editor::{Copies, Repeat};
 pub use loft_piping::{CheckPiping, LayoutPiping, Problem, ProblemKind, ShapePiping};
 pub use presence::{Presence, Seen};
 use tokio::sync::{Semaphore, SemaphorePermit};

@@ -55,6 +55,8 @@ pub struct Solo {
     pub layout: Layout,
     /// The edits made so far, for the caller to take.
     pub edits: Vec<Edit>,
+    /// The requests that those were made from, if they are wanted.
+    pub(crate) requests: Option<Vec<Request>>,
     /// Its watch on its own work.
     pub lost: Provisional,
     overheard: Overheard,
@@ -77,6 +79,7 @@ impl Solo {
         Self {
             layout,
             edits,
+            requests: None,
             overheard: Overheard::default(),
             lost: Provisional::default(),
             author: Author::default(),
@@ -109,6 +112,7 @@ impl Host for Solo {
         let edit = authored.edit;
         self.lost.note_own(&self.layout, &edit);
         self.edits.push(edit);
+        self.requests.iter_mut().for_each(|all| all.push(request.clone()));
         Ok(self.writer)
     }
 

@@ -69,6 +69,7 @@ use self::relations::spelled_out;
 pub use call::Call;
 pub use geometry::Camera;
 pub use host::{Host, Solo};
+pub use repeat::{Copies, Repeat, Repeated};
 pub use scene::{Palette, Patch, Picture, Surface};
 
 /// One person's view of a layout, and their work in progress.

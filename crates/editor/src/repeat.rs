@@ -1,15 +1,16 @@
-//! Several copies of the selection at a pitch, with their tags numbered on.
+//! Several copies of some shapes at a pitch, with their tags numbered on.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use loft_layout::{MAX_LENGTH, Request, Value};
+use loft_formats::{FormatError, Object};
+use loft_layout::{Layout, MAX_LENGTH, Reason, Refusal, Request, Value};
 use loft_piping::{LayoutPiping, ShapePiping, TAGS};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::bulk::MAX_HANDLED;
 use crate::geometry::Point;
 use crate::length::parse_length;
-use crate::{Editor, Host, count};
+use crate::{Editor, Host, Solo, count, items};
 
 const MOST_COPIES: usize = 1_000;
 
@@ -27,22 +28,84 @@ fn following(tag: &str) -> String {
     }
 }
 
-/// How many copies, and how far apart.
-fn read(copies: &str, pitch: [&str; 2], shapes: usize) -> Result<(i64, Point), String> {
-    let copies = copies.trim().parse().ok().filter(|it| (1..=MOST_COPIES).contains(it));
-    let copies =
-        copies.ok_or_else(|| format!("type how many to make, from 1 to {}", count(MOST_COPIES, "repeat")))?;
-    let [across, down] = pitch.map(|it| if it.trim().is_empty() { Ok(0) } else { parse_length(it) });
-    let pitch = [across?, down?];
-    if pitch == [0, 0] {
-        Err("type a pitch along X or Y, or the copies would lie on each other".into())
-    } else if copies * shapes > MAX_HANDLED {
+/// Refuses too many copies of so many shapes, and a pitch that will not do.
+fn check(copies: u64, pitch: Point, shapes: usize) -> Result<(), String> {
+    if !(1..=MOST_COPIES as u64).contains(&copies) {
+        Err(format!("say how many to make, from 1 to {}", count(MOST_COPIES, "repeat")))
+    } else if pitch == Point::default() {
+        Err("give a pitch along X or Y, or the copies would lie on each other".into())
+    } else if copies as usize * shapes > MAX_HANDLED {
         Err(format!("at most {} can be made at once", count(MAX_HANDLED, "shape")))
-    } else if pitch.iter().any(|it| it.abs() * copies as i64 > MAX_LENGTH) {
+    } else if pitch.0.iter().any(|it| it.unsigned_abs().saturating_mul(copies) > MAX_LENGTH as u64) {
         Err("the last copy would be over a thousand kilometres away".into())
     } else {
-        Ok((copies as i64, Point(pitch)))
+        Ok(())
     }
+}
+
+/// For each copy, the ids of its shapes by those of their originals.
+pub type Copies = Vec<BTreeMap<String, String>>;
+
+/// A script's request for copies.
+pub struct Repeat {
+    /// The ids of the originals.
+    pub shapes: Vec<String>,
+    copies: u64,
+    pitch: Point,
+}
+
+/// What a repeat comes to.
+pub struct Repeated {
+    /// The edit that makes the copies.
+    pub request: Request,
+    /// What it makes.
+    pub copies: Copies,
+    /// What they lack, in words.
+    pub left_out: Vec<String>,
+}
+
+impl Repeat {
+    /// The `op` that asks for it.
+    pub const OP: &str = "repeat";
+
+    /// Takes its fields from a request.
+    pub fn read(object: &mut Object) -> Result<Self, FormatError> {
+        let (shapes, copies) =
+            (object.require("shapes", Object::take_strs)?, object.require("copies", Object::take_u64)?);
+        let [dx, dy] = ["dx", "dy"].map(|name| object.take_thousandths(name));
+        Ok(Self { shapes, copies, pitch: Point([dx?.unwrap_or(0), dy?.unwrap_or(0)]) })
+    }
+
+    /// Has an editor make the copies in a clone of a layout, and gives all that it did as one edit. `seed` chooses the new ids.
+    pub fn work_out(&self, layout: &Layout, seed: u64, has_roots: bool) -> Result<Repeated, Refusal> {
+        if let Some(name) = self.shapes.iter().find(|it| layout.shape(it).is_none()) {
+            return Err(Refusal::new(Reason::Unknown, format!("there is no shape {name:.200}")));
+        }
+        if self.shapes.is_empty() {
+            return Err(Refusal::malformed("name the shapes to repeat"));
+        }
+        let (mut editor, mut host) = (Editor::new(seed), Solo::new(seed));
+        (host.layout, host.has_roots, host.requests) = (layout.clone(), has_roots, Some(Vec::new()));
+        editor.select_named(&host.layout, &self.shapes);
+        check(self.copies, self.pitch, editor.selection.len()).map_err(Refusal::malformed)?;
+        editor.layout_reloaded(&host.layout);
+        let (requests, copies, remark) = editor.copies(&mut host, self.copies, self.pitch);
+        host.rehearse(&Request::Batch(requests.clone())).map_err(|it| Refusal { item: None, ..it })?;
+        if !editor.put_down(&mut host, "Repeat", requests, &names_in(&copies), None) {
+            return Err(Refusal::new(Reason::Limit, "that is too much for one edit: make fewer copies"));
+        }
+        let edits = host.requests.unwrap_or_default();
+        let items = edits.iter().flat_map(items).filter(|it| !matches!(it, Request::Gesture(_)));
+        Ok(Repeated {
+            request: Request::Batch(items.cloned().collect()),
+            copies,
+            left_out: Vec::from_iter(remark),
+        })
+    }
+}
+
+fn names_in(copies: &Copies) -> Vec<String> {
+    copies.iter().flat_map(|it| it.values().cloned()).collect()
 }
 
 impl Editor {
@@ -51,10 +114,25 @@ impl Editor {
         if self.selection.len() == 0 || !self.can_be("repeated") {
             return false;
         }
-        let (copies, pitch) = match read(copies, pitch, self.selection.len()) {
-            Ok(read) => read,
-            Err(message) => return self.commit_parsed(host, "", Err(message)),
-        };
+        let copies = copies.trim().parse().unwrap_or(0);
+        let [across, down] = pitch.map(|it| if it.trim().is_empty() { Ok(0) } else { parse_length(it) });
+        let pitch = across.and_then(|across| Ok(Point([across, down?])));
+        match pitch.and_then(|pitch| check(copies, pitch, self.selection.len()).map(|()| pitch)) {
+            Ok(pitch) => {
+                let (requests, copies, remark) = self.copies(host, copies, pitch);
+                self.put_down(host, "Repeat", requests, &names_in(&copies), remark)
+            }
+            Err(message) => self.commit_parsed(host, "", Err(message)),
+        }
+    }
+
+    /// What makes so many copies of the selection, their ids, and a remark on what they lack.
+    fn copies(
+        &mut self,
+        host: &mut impl Host,
+        copies: u64,
+        pitch: Point,
+    ) -> (Vec<Request>, Copies, Option<String>) {
         let layout = host.layout();
         let (clip, remark) = (self.clip(layout), self.left_out(layout));
         let mut taken = FxHashSet::from_iter(layout.tags().map(String::from));
@@ -62,8 +140,9 @@ impl Editor {
             BTreeSet::from_iter(self.selection.shapes(layout).into_iter().filter_map(ShapePiping::tag));
         // Each tag of the original, with the latest that has followed it.
         let mut latest = Vec::from_iter(tags.into_iter().map(|it| (it.to_string(), it.to_string())));
+        let originals = Vec::from_iter(self.selection.shapes(layout).iter().map(|it| it.name().into_owned()));
         let (mut requests, mut names) = (Vec::new(), Vec::new());
-        for nth in 1..=copies {
+        for nth in 1..=copies as i64 {
             for (_, tag) in &mut latest {
                 while !taken.insert(tag.clone()) {
                     *tag = following(tag);
@@ -72,9 +151,9 @@ impl Editor {
             let mut copy = self.copy_of(host, &clip, Point(pitch.0.map(|it| it * nth)));
             retag(&mut copy.requests, &latest.iter().map(|(old, new)| (&**old, &**new)).collect());
             requests.append(&mut copy.requests);
-            names.append(&mut copy.names);
+            names.push(originals.iter().cloned().zip(copy.names).collect());
         }
-        self.put_down(host, "Repeat", requests, &names, remark)
+        (requests, names, remark)
     }
 }
 

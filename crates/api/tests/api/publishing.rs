@@ -29,6 +29,26 @@ async fn with_a_branch() -> Scripted {
     server
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_shape_is_repeated_on_a_branch_and_in_the_layout() {
+    let (server, repeat) = (with_a_branch().await, r#"{"op":"repeat","shapes":["V1"],"copies":2,"dy":500}"#);
+    assert!(ask(&server, true, "POST drafts", repeat).await.status().is_client_error());
+    for (line, shapes) in [("POST drafts?branch=aft", 3), ("POST drafts", 5)] {
+        let body = ask(&server, true, line, repeat).await.into_body();
+        let draft = axum::body::to_bytes(body, usize::MAX).await.unwrap();
+        assert_eq!(ask(&server, true, "POST edits", draft.clone()).await.status(), 200);
+        if line.contains("branch") {
+            assert_eq!(server.script().layout.shapes().count(), 0);
+            assert_eq!(ask(&server, true, "POST branches/aft/publish", "").await.status(), 200);
+        }
+        let (answer, script) =
+            (serde_json::from_slice::<serde_json::Value>(&draft).unwrap(), server.script());
+        let last = script.layout.shape(answer["copies"][1]["V1"].as_str().unwrap()).unwrap();
+        assert_eq!(last.value("y"), Some(loft_layout::Value::Number(1_000_000)));
+        assert_eq!(script.layout.shapes().count(), shapes);
+    }
+}
+
 /// Pads its one step to over 256 MiB.
 fn enlarge_step(layout: &mut Layout) {
     let step = layout.posts_under("branches/aft/steps/").next().unwrap();

@@ -76,7 +76,7 @@ fn a_repeat_that_cannot_be_made_says_why() {
         ("0", "100", "how many"),
         ("1001", "100", "how many"),
         ("2.5", "100", "how many"),
-        ("2", "", "type a pitch"),
+        ("2", "", "give a pitch"),
         ("2", "far", "not a length"),
         ("1000", "2000000", "kilometres"),
     ] {
@@ -148,5 +148,60 @@ fn two_people_who_copy_at_once_keep_the_standard_and_are_told_of_shared_tags() {
         let wanted = shared(all(&ana, "pump", "label")) + shared(all(&ana, "tank", "tag"));
         assert_eq!(count(&ana, ProblemKind::Tag), wanted, "seed {seed}");
         assert_eq!(ana.host.layout.problems(), ben.host.layout.problems());
+    }
+}
+
+#[test]
+fn a_paste_keeps_the_meaning_of_heights() {
+    let pipe = r#"{"shape":"P","kind":"pipe","x2":400,"bore":50,"z2":300}"#;
+    let old = || {
+        let mut desk = Desk::new(&[]);
+        let create = json!({"op": "create", "shape": "P", "kind": "pipe", "x2": 400, "bore": 50, "z2": 300});
+        desk.edit(json!({"op": "batch", "edits": [{"op": "leave_off", "what": "heights"}, create]}));
+        desk
+    };
+    let mut source = old();
+    source.select(&["P"]);
+    let paste = json!({"text": source.run("copy"), "at": [0, 2000]});
+    for mut desk in [old(), Desk::new(&[])] {
+        assert_eq!(desk.call("paste", paste.clone()), true);
+        let copy = desk.selected().remove(0);
+        assert_eq!(desk.cuts(&copy), [400.0]);
+    }
+    let mut desk = Desk::new(&[pipe]);
+    assert_eq!((desk.cuts("P"), desk.call("paste", paste)), (vec![500.0], json!(false)));
+    assert!(desk.problem()["message"].as_str().unwrap().contains("did not where this comes from"));
+}
+
+#[test]
+fn a_script_gets_what_the_editor_makes_as_one_edit() {
+    let with_a_row = || {
+        let mut desk = crate::facings::two_pipes(&crate::facings::OLD_VALVE);
+        desk.call("place", json!({"kind": "flange", "from": [330, -20], "to": [370, 20]}));
+        let flange = desk.selected().remove(0);
+        (desk, flange)
+    };
+    let mut bounded = yard();
+    assert!(bounded.define("V.x >= Wall.right + 100"));
+    let (old, (row, flange)) = (crate::facings::two_pipes(&crate::facings::OLD_VALVE), with_a_row());
+    let cases: [(&Desk, &[&str], [i64; 2]); 5] = [
+        (&yard(), &SKID, [2000, 1000]),
+        (&bounded, &SKID, [0, 1000]),
+        (&old, &["P", "V"], [0, -1000]),
+        (&old, &["V"], [200, 0]),
+        (&row, &["V", &flange], [200, 0]),
+    ];
+    for (start, shapes, [dx, dy]) in cases {
+        let [mut by_hand, mut scripted] = [7, 8].map(|seed| Desk::opening(&start.host.layout, seed));
+        by_hand.select(shapes);
+        assert!(repeat(&mut by_hand, "2", &dx.to_string(), &dy.to_string()));
+        let asked = json!({"shapes": shapes, "copies": 2, "dx": dx, "dy": dy}).to_string();
+        let asked = loft_editor::Repeat::read(&mut loft_formats::Object::parse(&asked).unwrap()).unwrap();
+        let made = asked.work_out(&scripted.host.layout, 7, true).unwrap();
+        scripted.edit(loft_formats::edit_json(&made.request).parse().unwrap());
+        scripted.assert_exports(&by_hand.exported(), "repeated");
+        assert_eq!(scripted.wrongs(), by_hand.wrongs());
+        let kind = |name: &str| scripted.host.layout.shape(name).unwrap().kind();
+        assert!(made.copies.len() == 2 && shapes.iter().all(|&it| kind(it) == kind(&made.copies[1][it])));
     }
 }

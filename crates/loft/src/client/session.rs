@@ -7,7 +7,7 @@ use std::io::BufWriter;
 use std::time::Duration;
 
 use anyhow::Result;
-use loft_client::{Applied, Client, Event, Report};
+use loft_client::{Applied, Client, Copies, Event, Repeat, Report};
 use loft_comments::Mention;
 use loft_exchange::{Absence, Format, export};
 use loft_formats::{FormatError, Object, ObjectWriter, event};
@@ -39,6 +39,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 enum Command {
     Edit(Request),
     FreezeWhere(Box<loft_layout::Sign>, Query),
+    Repeat(Repeat),
     Freezes,
     Get(Vec<String>),
     Digest,
@@ -74,6 +75,7 @@ fn take_query(object: &mut Object) -> Result<Result<Option<Query>, QueryError>, 
 fn read_command(mut object: Object) -> Result<Command, FormatError> {
     let command = match object.op().as_deref() {
         Some("get") => Command::Get(object.require("attrs", Object::take_strs)?),
+        Some(Repeat::OP) => Command::Repeat(Repeat::read(&mut object)?),
         Some("digest") => Command::Digest,
         Some("freezes") => Command::Freezes,
         Some("freeze") if object.has("where") => {
@@ -288,6 +290,10 @@ impl Session {
                 });
                 return self.answer_edit(made.map(|it| (it, Vec::new())), id);
             }
+            Ok(Command::Repeat(repeat)) => match self.client.repeat(repeat) {
+                Ok((applied, copies)) => return self.answer_applied(applied, Vec::new(), Some(copies), id),
+                Err(refusal) => event::refused(&refusal, id),
+            },
             Ok(Command::Freezes) => {
                 loft_formats::with_freezes(event::plain("freezes", id), self.client.layout())
             }
@@ -436,18 +442,25 @@ impl Session {
 
     /// Answers a request that was to make an edit, with what that has left out.
     fn answer_edit(&mut self, made: Result<(Applied, Vec<String>), Refusal>, id: Option<&str>) -> Result<()> {
-        Ok(match made {
-            Err(refusal) => self.answers.print(event::refused(&refusal, id)),
-            Ok((applied, mut left_out)) => {
-                self.requests.note(&applied, id);
-                let Applied { ticket, left_out: ties, held, .. } = applied;
-                left_out.extend(ties);
-                let [left_out, held] = [left_out, held].map(|it| (!it.is_empty()).then_some(it));
-                let answer =
-                    event::plain("applied", id).optional("left_out", left_out).optional("held", held);
-                self.answers.print_once_stored(ticket, answer)
-            }
-        }?)
+        match made {
+            Err(refusal) => Ok(self.answers.print(event::refused(&refusal, id))?),
+            Ok((applied, left_out)) => self.answer_applied(applied, left_out, None, id),
+        }
+    }
+
+    fn answer_applied(
+        &mut self,
+        applied: Applied,
+        mut left_out: Vec<String>,
+        copies: Option<Copies>,
+        id: Option<&str>,
+    ) -> Result<()> {
+        self.requests.note(&applied, id);
+        let Applied { ticket, left_out: ties, held, .. } = applied;
+        left_out.extend(ties);
+        let [left_out, held] = [left_out, held].map(|it| (!it.is_empty()).then_some(it));
+        let answer = event::plain("applied", id).optional("left_out", left_out).optional("held", held);
+        Ok(self.answers.print_once_stored(ticket, answer.optional("copies", copies))?)
     }
 
     fn describe(&mut self, report: &Report, object: ObjectWriter) -> ObjectWriter {

@@ -217,3 +217,22 @@ fn an_equation_outside_the_grammar_is_refused() {
         user.refused(definition("c", eq));
     }
 }
+
+#[test]
+fn repeats_follow_their_standard_and_have_the_next_tags() {
+    let yard = Yard::small();
+    let mut user = yard.user(0);
+    user.boxes("Std");
+    user.create("U", "pump", json!({"y": 500, "w": 400, "label": "P-101"}));
+    user.define("size", "U.h := Std.h");
+    let repeat = |shape, copies, dx| json!({"op": "repeat", "shapes": [shape], "copies": copies, "dx": dx});
+    for (bad, reason) in
+        [(repeat("X", 2, 9), "unknown"), (repeat("U", 0, 9), "malformed"), (repeat("U", 2, 0), "malformed")]
+    {
+        assert_eq!(user.refused(bad)["reason"], reason);
+    }
+    let answer = user.answered(repeat("U", 2, 1000), "applied");
+    let last = answer["copies"][1]["U"].as_str().unwrap();
+    user.set(json!({"Std.h": 90}));
+    user.sees(json!({format!("{last}.x"): 2000, format!("{last}.h"): 90, format!("{last}.label"): "P-103"}));
+}
