@@ -16,6 +16,7 @@ use crate::figure::{Symbol, axis_of};
 use crate::geometry::{AXES, Point, Rect};
 use crate::gesture::offset_of;
 use crate::history::{definition_of, shape_request};
+use crate::pins::{pins_of, relying_on};
 use crate::standards::{found, is_about_a_copy, lasting, only_reads_outside};
 use crate::{Editor, Host, count, facing, items};
 
@@ -105,6 +106,18 @@ impl Editor {
             } else if is_about_a_copy(&check, is_copied) {
                 checks.entry(check.id()).or_insert_with(|| lasting(layout, restating(&check), is_copied));
             }
+        }
+        let pins = pins_of(shapes.iter().copied());
+        let reliant = relying_on(&pins);
+        for check in pins.iter().chain(&reliant) {
+            constraints.remove(&enforcer_of(check).map_or(check.id(), |it| it.id()));
+        }
+        pins.iter().for_each(|it| _ = checks.remove(&it.id()));
+        for (check, kept) in reliant.iter().filter_map(|it| Some((it, it.kept()?))) {
+            match check.shapes().all(is_copied) {
+                true => checks.insert(check.id(), relating(&kept, &check.name())),
+                false => checks.remove(&check.id()),
+            };
         }
         let is_off = |&reading: &Reading| shapes.iter().any(|it| it.passes_over(reading));
         let left_off = Vec::from_iter(Reading::ALL.into_iter().filter(is_off).map(Request::LeaveOff));

@@ -39,6 +39,7 @@ mod named;
 mod names;
 mod order;
 mod panel;
+mod pins;
 mod plans;
 pub mod pose;
 pub mod print;

@@ -1,16 +1,13 @@
 //! One-click constraints. The shape that was picked first stays where it is, and the others follow.
 
-use std::collections::BTreeMap;
-
-use loft_authoring::{Levers, enforcer_of, relating, wanted_by};
-use loft_layout::{AttributeView, CheckView, Field, Layout, Reason, Request, Sense, ShapeView, format_mm};
-use loft_piping::ShapePiping;
+use loft_authoring::{Levers, relating, wanted_by};
+use loft_layout::{AttributeView, CheckView, Field, Layout, Reason, Request, ShapeView, format_mm};
 use serde::{Deserialize, Serialize};
 
 use crate::figure::{Figure, NEW_TEXT, Symbol, axis_of, end_field, number, term, text};
 use crate::geometry::{AXES, Axis, MM, Side};
 use crate::gesture::attachment;
-use crate::length::parse_length;
+use crate::pins::{lacks_a_pin, pins_of, relying_on};
 use crate::relations::reason_of;
 use crate::ties::{Tie, ride, trial_of};
 use crate::{Editor, Host, items};
@@ -264,27 +261,11 @@ fn positions<'a>(shapes: &[Placed<'a>]) -> impl Iterator<Item = AttributeView<'a
     shapes.iter().flat_map(|shape| shape.0.attributes()).filter(|it| axis_of(it.field().name()).is_some())
 }
 
-/// The relations that say where a position is, and so stand for its lock.
-fn pins_of(position: AttributeView) -> impl Iterator<Item = CheckView> {
-    position.shape().checks().filter(move |check| {
-        check.kept().map(|it| it.typed).is_some_and(|it| {
-            it.sense == Sense::Equal && it.left == position.name() && parse_length(&it.right).is_ok()
-        })
-    })
-}
-
-/// Whether a position is computed, and a drag moves it all the same, through a relation.
-fn is_steered(levers: &mut Levers, position: AttributeView) -> bool {
-    levers.goes_through(position)
-        && position.shape().pipe_ridden().is_none()
-        && pins_of(position).next().is_none()
-}
-
 /// Locks the positions that can be moved. One lock holds all that is tied to it, and a second would be a conflict.
 fn lock(layout: &Layout, shapes: &[Placed]) -> Vec<Tie> {
     let (mut reach, mut holds, mut levers) = (layout.reach(), layout.holds(), Levers::new(layout));
     let (held, free): (Vec<_>, Vec<_>) = positions(shapes).partition(|it| it.is_locked_by(&mut holds));
-    let steered = held.into_iter().filter(|&it| is_steered(&mut levers, it));
+    let steered = held.into_iter().filter(|&it| lacks_a_pin(&mut levers, it));
     let all = free.into_iter().map(|it| (it, false)).chain(steered.map(|it| (it, true)));
     let tie = |(it, restate): (AttributeView, bool)| {
         let (sign, place) = (if restate { "=" } else { ":=" }, number(it.shape(), it.field().name()));
@@ -306,7 +287,7 @@ fn leave_out_settled(host: &mut impl Host, locks: &mut Vec<Tie>) {
 
 /// Removes the constraints that hold one attribute of these shapes and name no other, and the relations that stand for such.
 fn unlock(shapes: &[Placed]) -> Vec<Request> {
-    let pins = Vec::from_iter(positions(shapes).flat_map(pins_of).map(|it| it.name().into_owned()));
+    let pins = Vec::from_iter(pins_of(shapes.iter().map(|it| it.0)).iter().map(|it| it.name().into_owned()));
     let locks = shapes.iter().flat_map(|shape| shape.0.constraints()).filter(|it| it.terms().count() == 1);
     let mut locks = Vec::from_iter(locks.filter(|lock| pins.iter().all(|it| *it != lock.name())));
     // The newest go first, since an id passes to a newer constraint that was given it too.
@@ -315,20 +296,12 @@ fn unlock(shapes: &[Placed]) -> Vec<Request> {
     locks.chain(pins.into_iter().map(|check| Request::Uncheck { check })).collect()
 }
 
-/// States afresh the relations that may have been worked out from the pins of some shapes, and so would break without those.
+/// States afresh the relations that rely on the pins of some shapes.
 fn restating_around_pins(shapes: &[Placed]) -> Vec<Request> {
-    let pins = Vec::from_iter(positions(shapes).flat_map(pins_of));
-    let near = pins.iter().filter_map(enforcer_of).flat_map(|it| Vec::from_iter(it.shapes()));
-    let checks = BTreeMap::from_iter(near.flat_map(|it| it.checks()).map(|it| (it.id(), it)));
     let restating = |check: &CheckView| {
-        let kept = check.kept().filter(|it| it.typed.sense == Sense::Equal)?;
-        let enforcer = enforcer_of(check).filter(|_| pins.iter().all(|it| it.id() != check.id()))?;
-        // What it no longer names has been substituted.
-        let is_named = |shape: ShapeView| enforcer.shapes().any(|it| it.id() == shape.id());
-        let requests = [Request::Uncheck { check: check.name().into() }, relating(&kept, &check.name())];
-        (!check.shapes().all(is_named)).then_some(requests)
+        Some([Request::Uncheck { check: check.name().into() }, relating(&check.kept()?, &check.name())])
     };
-    checks.values().filter_map(restating).flatten().collect()
+    relying_on(&pins_of(shapes.iter().map(|it| it.0))).iter().filter_map(restating).flatten().collect()
 }
 
 impl Editor {
@@ -359,11 +332,11 @@ impl Editor {
         let applies = |recipe: &Recipe| match recipe {
             Recipe::Lock => {
                 let mut levers = Levers::new(layout);
-                positions(&shapes).any(|it| !it.is_locked() || is_steered(&mut levers, it))
+                positions(&shapes).any(|it| !it.is_locked() || lacks_a_pin(&mut levers, it))
             }
             Recipe::Unlock => {
                 shapes.iter().any(|shape| shape.0.attributes().any(|it| it.has_lock()))
-                    || positions(&shapes).any(|it| pins_of(it).next().is_some())
+                    || !pins_of(shapes.iter().map(|it| it.0)).is_empty()
             }
             Recipe::SameSize => !same_size(&shapes).is_empty(),
             _ => !recipe.ties(layout, &shapes[..shapes.len().min(3)], None).is_empty(),

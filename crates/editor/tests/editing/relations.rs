@@ -283,6 +283,19 @@ fn a_lock_holds_a_shape_that_a_relation_places() {
         }
         assert_ne!(desk.mm(["A.x"]), [0.0]);
         assert_eq!((broken(&desk), desk.constrain(&[locked], "lock")), (vec![], false));
+        // A copy has the pitch, and no lock.
+        let mut other = desk.colleague();
+        other.select(&row);
+        assert_eq!(other.call("repeat", json!({"copies": "1", "across": "5000", "down": ""})), true);
+        assert_eq!(other.equations().len(), desk.equations().len() + before.len());
+        for copy in other.selected() {
+            let [x] = other.of(&copy, ["x"]);
+            other.drag(&[&copy], [60.0, 0.0]);
+            assert_eq!((other.of(&copy, ["x"]), broken(&other)), ([x + 60.0], vec![]));
+        }
+        other.select(&row);
+        other.turn("mirror-across");
+        assert_eq!((other.of(locked, ["x", "y"]), broken(&other)), (place, vec![]));
         assert!(desk.constrain(&[locked], "unlock"));
         assert_eq!(sorted(&desk), before);
         desk.drag(&[locked], [60.0, 30.0]);
