@@ -205,8 +205,12 @@ impl Run {
                 let ((server, workers), mut has_worked) = (&mut **it, false);
                 let mut told = BTreeSet::new();
                 for action in server.poll(now(now_us)) {
-                    if let Action::ToPeer { to, .. } = action {
-                        paths.peer_packets += u64::from(told.insert(to) && now_us >= START_US);
+                    if let Action::ToPeer { to, .. } = action
+                        && told.insert(to)
+                        && now_us >= START_US
+                    {
+                        paths.peer_packets += 1;
+                        paths.far_packets += u64::from(to % self.setting.sites != me % self.setting.sites);
                     }
                     match (action, &mut *waiting) {
                         (Action::ToPeer { to, message }, _) => paths.tell_peer(me, to, message),

@@ -46,6 +46,8 @@ pub enum Trouble {
     SiteDown,
     /// At each site, a rack with one server and every third relay stands still for 2 s.
     RackDown,
+    /// All share one machine, so hops are short and the disk is uneven.
+    OneMachine,
 }
 
 /// One run.
@@ -119,6 +121,10 @@ pub struct Delays {
     pub saving_us: u64,
     /// The packets that servers sent each other.
     pub peer_packets: u64,
+    /// Those of them that crossed between sites.
+    pub far_packets: u64,
+    /// The servers' fsyncs.
+    pub syncs: u64,
     /// The writes to copies' connections, and by copies.
     pub packets: u64,
     /// What those held.
@@ -198,6 +204,7 @@ pub fn measure(setting: Setting, trouble: Trouble) -> Delays {
     let most_bytes = after.iter().zip(before).map(|(after, before)| after - before).max().unwrap_or(0);
     run.delays.line_mbit = (8 * most_bytes) as f64 / (setting.seconds * SECOND / 2) as f64;
     (run.delays.lines, run.delays.peer_packets) = (run.lines(), run.paths.peer_packets);
+    (run.delays.far_packets, run.delays.syncs) = (run.paths.far_packets, run.paths.syncs);
     run.delays.backlog_us =
         run.travelling.values().map(|it| run.paths.now_us() - it.made_us).max().unwrap_or(0);
     (run.delays.packets, run.delays.bytes) = (run.paths.packets, run.paths.bytes);

@@ -14,6 +14,8 @@ use crate::servers::EPOCH_US;
 
 const HOP_US: std::ops::RangeInclusive<u64> = 800..=1_200;
 const SYNC_US: u64 = 700;
+const ONE_MACHINE_HOP_US: std::ops::RangeInclusive<u64> = 100..=500;
+const ONE_MACHINE_SYNC_US: std::ops::RangeInclusive<u64> = 400..=1_400;
 const SLOW_US: u64 = 40 * MS;
 /// TCP, TLS and WebSocket each take a round trip.
 const HANDSHAKE_HOPS: u64 = 6;
@@ -66,6 +68,8 @@ pub struct Paths {
     round_trips_us: BTreeMap<[usize; 2], u64>,
     wan: Wan,
     pub peer_packets: u64,
+    pub far_packets: u64,
+    pub syncs: u64,
     pub packets: u64,
     pub bytes: u64,
 }
@@ -89,6 +93,8 @@ impl Paths {
             round_trips_us,
             wan,
             peer_packets: 0,
+            far_packets: 0,
+            syncs: 0,
             packets,
             bytes,
         };
@@ -137,8 +143,11 @@ impl Paths {
             return self.queue.after(wait_us, (server, Event::Beat));
         }
         let done = log.run(std::mem::take(jobs));
+        let sync_us =
+            if self.trouble == Trouble::OneMachine { self.dice.within(ONE_MACHINE_SYNC_US) } else { SYNC_US };
+        self.syncs += u64::from(self.now_us() >= START_US);
         self.queue
-            .after(SYNC_US + self.slowness_us(Trouble::SlowDisk, server), (server, Event::Synced(done)));
+            .after(sync_us + self.slowness_us(Trouble::SlowDisk, server), (server, Event::Synced(done)));
     }
 
     pub fn tell_peer(&mut self, from: usize, to: usize, message: PeerMessage) {
@@ -226,7 +235,8 @@ impl Paths {
     }
 
     fn hop_us(&mut self, from: usize, to: usize) -> u64 {
-        let near_us = self.dice.within(HOP_US);
+        let near_us =
+            self.dice.within(if self.trouble == Trouble::OneMachine { ONE_MACHINE_HOP_US } else { HOP_US });
         let [one, other] = [from, to].map(|host| host % self.setting.sites);
         let round_trip_us = self.round_trips_us.get(&[one.min(other), one.max(other)]);
         self.slowness_us(Trouble::SlowNetwork, from) + round_trip_us.map_or(near_us, |it| it / 2)
