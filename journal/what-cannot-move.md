@@ -78,3 +78,6 @@ An identity counts as shared only if it lies in a later edit's first claim, and 
 
 Its first seeds found two faults of the system. One was [a deletion before the corrections](bugs/equal-writes-gave-a-false-notice.md#nor-all-that-it-has-cut).
 In 2450003030 a review rejected a constraint after the last cut. Only a cut writes the record, and none was due, so the author's inbox lacked that until somebody's next edit. The arbiter now cuts if its trailing copy has rows to write.
+
+**Still open.** That run then lacked a notice. A colleague's edit had named a write, and displaced it only through the constraint that was rejected later. No name is judged again for a late rejection, so the write stays unwatched.
+The seed has since shifted, and a scenario that is expected to fail has the case. The store that did not load has not been seen again.

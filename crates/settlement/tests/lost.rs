@@ -1008,3 +1008,23 @@ fn a_write_is_lost_to_a_deleter_who_had_its_cut_and_not_the_corrections_that_sho
     office.edit(BEN, "delete A");
     assert_eq!(office.recorded().len(), 1);
 }
+
+/// A known issue. Only a fork or a rebase has a constraint rejected once it is settled.
+#[test]
+#[should_panic(expected = "Ana is not told")]
+fn a_name_that_rested_on_a_tie_stops_counting_if_that_is_rejected_after_it_was_settled() {
+    let mut office = Office::with(&["c: B.x = A.x"]);
+    office.people[CY].is_away = true;
+    for (who, words) in [(ANA, "A.x 5"), (BEN, "B.x 7")] {
+        office.edit(who, words);
+        office.settle();
+    }
+    let (id, mut ruling) = (office.arbiter.constraint("c").unwrap().id(), Ruling::default());
+    ruling.verdicts.rejected.push(Rejection::forgotten(id, "c".into()));
+    office.trailing.note(&ruling);
+    office.cut(ruling);
+    assert_eq!(office.trailing.layout().get("A.x"), Some(Value::Number(5_000)));
+    office.edit(CY, "A.x 9");
+    office.people[CY].is_away = false;
+    assert!(office.recorded().iter().any(|it| it.starts_with("Ana's A.x 5")), "Ana is not told");
+}
