@@ -62,6 +62,9 @@ A restore does see the mirror, and now puts an old fitting right: it negates the
 The catch is a fitting that differed from its pipe already when it went, which this would move. A release has the pipe as it was, so such a one comes back as released. The inbox has not. But there the fitting was at its wrong end unless somebody had moved it, so a move by hand now gives it a seat, which nothing mirrors.
 A script's move gives none, and such a fitting was mirrored a second time, unlisted. Having the author write the count with the offset would have cleared the problem on an undo too. So the piece that is kept of a deleted shape now says whether it differed then, in a flag that only constraints used. One that did comes back as it was, and differs again even if a later mirror has evened the count.
 
+A script's `set`, or 0.5.0's mirror, reverses a pipe without counting. A release says how the pipe ran, so its restore sees that, and gives the fitting the other count, which lists it. It is not mirrored, since the script may only have renamed the ends.
+The pieces of an inbox, an undo or a take-back do not say how the pipe ran, and that is a known issue. Listing every old fitting that comes back so would also list a plain deletion and its undo.
+
 ## Undoing a move that renewed a seat
 
 Renewing outside the history, as a deletion does, would have stopped the undo of the import that made the fitting. So the step stays whole, and notes the first seat. If its old ties cannot come back, the rest is taken back to that seat.

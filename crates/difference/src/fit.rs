@@ -189,8 +189,18 @@ impl Difference {
             turned.extend((!writes.is_empty()).then_some(shape));
             values.extend(writes);
         }
-        aims.retain(|it| !turned.contains(&it.shape.1));
         trial.make((!values.is_empty()).then_some(Request::Set { values }).as_slice());
+        // Nothing says whether a reversal that was not counted was a mirror, so the fitting is listed.
+        let mut values = Vec::new();
+        for &(shape, (axis, ran_up)) in self.ways.iter().filter(|it| now.shape_by(it.0).is_none()) {
+            let fitting = trial.layout.shape_by(shape);
+            let reversed = fitting.filter(|it| it.uncounted_way() == Some((axis, !ran_up)));
+            let write = reversed.and_then(|it| it.renewed_doubt());
+            turned.extend(write.as_ref().map(|_| shape));
+            values.extend(write);
+        }
+        trial.make((!values.is_empty()).then_some(Request::Set { values }).as_slice());
+        aims.retain(|it| !turned.contains(&it.shape.1));
     }
 
     /// To stay as it is, all else that its aims and the new constraints could move. Sources come first.

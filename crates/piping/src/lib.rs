@@ -198,6 +198,9 @@ pub trait ShapePiping<'a> {
     /// The write that has such a fitting listed as having missed a turn, unless it is.
     fn renewed_doubt(&self) -> Option<(String, Value)>;
 
+    /// For such a fitting, the axis of its pipe, and a way along that which no counted turn changes.
+    fn uncounted_way(&self) -> Option<(usize, bool)>;
+
     /// Whether it is a fitting that differs from its mirror image, as a check valve does.
     fn is_one_way(&self) -> bool;
 
@@ -285,6 +288,10 @@ impl<'a> ShapePiping<'a> for ShapeView<'a> {
 
     fn renewed_doubt(&self) -> Option<(String, Value)> {
         Plant::of(self.layout()).renewed_doubt(self.slot())
+    }
+
+    fn uncounted_way(&self) -> Option<(usize, bool)> {
+        Plant::of(self.layout()).uncounted_way(self.slot())
     }
 
     fn is_one_way(&self) -> bool {
