@@ -6,6 +6,11 @@ A case is some words with commas between: habits, `knots`, `real` for a real shi
 a fifth of the way through with so many edits. `aged` gives the cluster a year's past before the import, and
 `aged=N` so many days'. Each run has a fresh cluster, and several programs and cases take turns. Times are in ms. A server's are for each second of the
 script's second half, when no copy is opening.
+
+`paste`, `shift`, `scatter`, `relink` and `burst` add one large edit a second: 5,000 shapes are pasted or deleted, moved as a
+block, or picked from all over the ship and moved; 1,666 links are replaced; 1,500 single edits are due at once.
+`copies=N` folds the clients onto so many copies, and keeps servers off their cores. The columns from `small` on give the
+p99 of small edits and of large ones, and the longest that any edit took to be applied on its own copy.
 """
 
 import argparse
@@ -21,13 +26,18 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from itertools import product
+from math import nan
 from operator import itemgetter
 from pathlib import Path
 
-HEADS = "p50 p99 max saved local verdict late join server MB cores"
+from large_edits import KINDS, add_large_edits
+
+HEADS = "p50 p99 max saved local verdict late join server MB cores small large stall"
 SAMPLE_SECONDS = 0.25
 # The script waits this long for a backlog to be made.
 BACKLOG_MS = 5_000
+# For the threads of `loft load` that are no copy's.
+SPARE_CORES = 2
 # Wakings, runs of clients, and those of them that lose their write.
 A_DAY = (10, 1_000, 15)
 
@@ -43,9 +53,9 @@ def generate(args: argparse.Namespace, case: str, folder: Path) -> None:
             layout.append(f"--{word}")
         elif is_flag:
             script[name] = value
-        else:
+        elif word not in KINDS:
             layout += {"ordinary": [], "knots": ["--knots=3"], "real": ["--real"]}.get(word, ["--habits", word])
-    backlog = int(script.pop("backlog", 0))
+    backlog, copies = (int(script.pop(name, 0)) for name in ("backlog", "copies"))
     files = [("layout", "layout", {}), ("script", "script", script)]
     if backlog:
         files.append(("backlog", "script", script | {"clients": 1, "rate": 10, "seconds": backlog // 10}))
@@ -58,6 +68,28 @@ def generate(args: argparse.Namespace, case: str, folder: Path) -> None:
             sys.exit(made.stderr)
     if backlog:
         add_backlog(folder, 200 * args.seconds)
+    if kinds := [word for word in case.split(",") if word in KINDS]:
+        add_large_edits(folder, kinds, args.seconds, args.seed)
+    if copies:
+        fold(folder, copies)
+
+
+def fold(folder: Path, copies: int) -> None:
+    """Has a few copies, which stay online, make all the edits. It leaves the numbers of their cores in `cores`."""
+    lines = [json.loads(line) for line in (folder / "script.jsonl").read_text().splitlines()]
+    edits = [it | {"client": it["client"] % copies} for it in lines if it["op"] not in ("join", "offline", "online")]
+    (folder / "script.jsonl").write_text("".join(json.dumps(edit) + "\n" for edit in edits))
+    (folder / "cores").write_text(json.dumps(sorted(os.sched_getaffinity(0))[: copies + SPARE_CORES]))
+
+
+def reserve(cores: list[int], pids: list[int]) -> list[str]:
+    """Moves the servers off some cores, and returns the start of a command that runs on those."""
+    others = os.sched_getaffinity(0) - set(cores)
+    if not others:
+        raise RuntimeError(f"the copies need {len(cores)} cores, which leaves the servers none")
+    for pid in pids:
+        subprocess.run(["taskset", "-apc", ",".join(map(str, others)), str(pid)], check=True, capture_output=True)
+    return ["taskset", "-c", ",".join(map(str, cores))]
 
 
 def add_backlog(folder: Path, return_ms: int) -> None:
@@ -108,6 +140,8 @@ def load(args: argparse.Namespace, loft: str, cluster: Path, folder: Path) -> tu
     """A row of figures, and whether the run ended right."""
     pids = [node["pid"] for node in json.loads(cluster.read_text())["nodes"]]
     command = ["timeout", str(args.timeout), loft, "load", f"--cluster={cluster}", f"--script={folder}/script.jsonl"]
+    if (cores := folder / "cores").exists():
+        command = reserve(json.loads(cores.read_text()), pids) + command
     report, log = folder / "report", folder / "log"
     samples: list[tuple[float, float, float]] = []
     watch = None
@@ -126,6 +160,7 @@ def load(args: argparse.Namespace, loft: str, cluster: Path, folder: Path) -> tu
     figures += [found[f"{name}_ms"]["p99"] for name in ("saved", "local", "verdict", "late", "join")]
     figures += [1e3 * (busy[-1][1] - busy[0][1]) / (busy[-1][0] - busy[0][0]), max(each[2] for each in samples)]
     figures.append(found["windows"][0]["cores"])
+    figures += [found.get(f"{name}_ms", {}).get("p99", nan) for name in ("small", "large")] + [found["local_ms"]["max"]]
     row = "".join(f" {figure:7.{int(figure < 1000)}f}" for figure in figures)
     if args.windows:
         row += f" {[round(window['visible_ms']['p99']) for window in found['windows']]}"

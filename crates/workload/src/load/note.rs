@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
+use crate::report::samples::Class;
+
 /// The script's time, in microseconds. It stands at 0 until the start.
 #[derive(Clone, Default)]
 pub(super) struct Clock(Arc<OnceLock<Instant>>);
@@ -37,7 +39,7 @@ pub(super) enum Note {
         edit: EditId,
         due_us: u64,
         at_us: u64,
-        is_ripple: bool,
+        class: Class,
     },
     Refused {
         reason: &'static str,

@@ -16,9 +16,12 @@ use tokio::time::Instant;
 
 use super::note::{Clock, EditId, Final, Note, Notes};
 use super::reader::{Line, Op};
+use crate::report::samples::Class;
 
 /// An edit that changes this many attributes is a ripple.
 const RIPPLE_ATTRIBUTES: usize = 10_000;
+/// One with this many ops is large, even if it is no ripple.
+const LARGE_OPS: usize = 1_000;
 /// Each note has its own time, so this only decides how often the tracker wakes.
 const NOTES_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -172,8 +175,12 @@ impl Player {
             }
             Ok(applied) => {
                 let (at_us, edit) = (self.seat.clock.now_us(), Edit::decode(&applied.edit)?);
-                let is_ripple = applied.changed >= RIPPLE_ATTRIBUTES;
-                self.notes.push(Note::Authored { edit: id_of(&edit), due_us, at_us, is_ripple });
+                let class = match (applied.changed, edit.ops.len()) {
+                    (RIPPLE_ATTRIBUTES.., _) => Class::Ripple,
+                    (_, LARGE_OPS..) => Class::Large,
+                    _ => Class::Ordinary,
+                };
+                self.notes.push(Note::Authored { edit: id_of(&edit), due_us, at_us, class });
                 self.unsaved.push_back(due_us);
                 self.unjudged.extend(edit.definitions().map(|definition| (definition, due_us)));
                 self.log(|| {

@@ -14,7 +14,7 @@ use super::arrivals::Arrivals;
 use super::note::{Clock, EditId, Note, Notes};
 use super::usage;
 use crate::report::part::{Saved, WINDOW_US};
-use crate::report::samples::{Class, Origin, Sample};
+use crate::report::samples::{Origin, Sample};
 use crate::report::{Part, Share};
 
 const SWEEP_US: u64 = 200_000;
@@ -77,11 +77,10 @@ impl Tracker {
                 part.counts.gaps += u64::from(!arrivals.reached(copy, edit, at_us));
             }
             Note::Loaded { held, at_us } => arrivals.loaded(copy, &held, at_us),
-            Note::Authored { edit, due_us, at_us, is_ripple } => {
+            Note::Authored { edit, due_us, at_us, class } => {
                 part.counts.edits += 1;
                 part.local.record(at_us.saturating_sub(due_us));
                 self.active_us.insert(edit.0, at_us);
-                let class = if is_ripple { Class::Ripple } else { Class::Ordinary };
                 arrivals.authored(copy, edit, Origin { due_us, issued_us: at_us, class });
             }
             Note::Refused { reason } => {

@@ -40,11 +40,14 @@ impl Report {
             // It kept no samples, since it saw every last copy itself.
             (whole.visible, whole.ripple, whole.late) =
                 (only.visible.clone(), only.ripple.clone(), only.late.clone());
+            (whole.small, whole.large) = (only.small.clone(), only.large.clone());
         }
         let mut report = Report::of(&whole);
         // The sample may have missed the slowest edit, which is at least as slow as its own part saw it.
         for own in parts.iter().map(Report::of) {
             report.visible_ms.max = own.visible_ms.max.max(report.visible_ms.max);
+            report.small_ms.max = own.small_ms.max.max(report.small_ms.max);
+            report.large_ms.max = own.large_ms.max.max(report.large_ms.max);
             report.ripple_ms.max = own.ripple_ms.max.max(report.ripple_ms.max);
             report.late_ms.max = own.late_ms.max.max(report.late_ms.max);
         }

@@ -40,6 +40,10 @@ pub struct Report {
     pub saved_ms: Summary,
     /// `visible_ms` of edits that change 10,000 attributes or more.
     pub ripple_ms: Summary,
+    /// `visible_ms` of edits that do that, or have 1,000 ops or more.
+    pub large_ms: Summary,
+    /// `visible_ms` of all other edits.
+    pub small_ms: Summary,
     /// Until the author has a definition's verdict.
     pub verdict_ms: Summary,
     /// `visible_ms` of edits made offline, from `online`.
@@ -130,6 +134,8 @@ impl Report {
             local_ms: part.local.summary(),
             saved_ms: part.saved.summary(),
             ripple_ms: part.ripple.summary(),
+            large_ms: part.large.summary(),
+            small_ms: part.small.summary(),
             verdict_ms: part.verdict.summary(),
             late_ms: part.late.summary(),
             join_ms: part.join.summary(),

@@ -15,7 +15,7 @@ pub(crate) const WINDOW_US: u64 = 10_000_000;
 /// Later times count in the last window: after 11 days.
 const MAX_WINDOWS: u64 = 100_000;
 const REPORTERS: u32 = 50;
-const HEADER: &[u8] = b"loft load result 2\n";
+const HEADER: &[u8] = b"loft load result 3\n";
 
 /// `K/N`: the clients whose number is K modulo N.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -136,6 +136,8 @@ pub struct Part {
     /// For each writer, the last edit that all final copies have.
     pub(crate) held_seqs: BTreeMap<u64, u64>,
     pub(crate) visible: Latencies,
+    pub(crate) small: Latencies,
+    pub(crate) large: Latencies,
     pub(crate) ripple: Latencies,
     pub(crate) late: Latencies,
     pub(crate) local: Latencies,
@@ -166,6 +168,8 @@ impl Part {
             saved_seqs: BTreeMap::new(),
             held_seqs: BTreeMap::new(),
             visible: Latencies::default(),
+            small: Latencies::default(),
+            large: Latencies::default(),
             ripple: Latencies::default(),
             late: Latencies::default(),
             local: Latencies::default(),
@@ -204,6 +208,7 @@ impl Part {
         if origin.class == Class::Ripple {
             self.ripple.record(latency_us);
         }
+        (if origin.class == Class::Ordinary { &mut self.small } else { &mut self.large }).record(latency_us);
         self.visible.record(latency_us);
         self.window(origin.due_us).visible.record(latency_us);
     }

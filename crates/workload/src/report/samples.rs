@@ -19,6 +19,8 @@ pub(crate) enum Class {
     Ripple,
     /// Made offline.
     Late,
+    /// It has many ops, and is no ripple.
+    Large,
 }
 
 /// What the author's part knows about an edit.

@@ -64,6 +64,19 @@ fn the_result_of_a_run_in_one_part_keeps_its_last_copy_times() {
 }
 
 #[test]
+fn small_and_large_edits_are_timed_apart() {
+    let mut part = Part::new(Share::WHOLE);
+    let classes = [Class::Ordinary, Class::Large, Class::Ripple, Class::Late];
+    for (class, last_us) in classes.into_iter().zip([45_000, 300_000, 80_000, 900_000]) {
+        part.record_visible(Origin { due_us: 0, issued_us: 0, class }, last_us);
+    }
+    let report = Report::merge(vec![Part::decode(&part.encode()).unwrap()]).unwrap();
+    assert_eq!((report.visible_ms.n, report.small_ms.n, report.large_ms.n), (3, 1, 2));
+    assert_near(report.small_ms.max, 45.0, 0.1);
+    assert_near(report.large_ms.max, 300.0, 0.5);
+}
+
+#[test]
 fn a_merge_finds_the_last_copy_across_unequal_clocks() {
     let leads_us = [0, 37_000, 9_000];
     let report =
