@@ -89,7 +89,7 @@ fn ended_by(history: &History, rulings: &[Ruled], maker: &Edit) -> Vec<Id> {
     let skipped = BTreeSet::from_iter(history.rulings.iter().flat_map(|it| it.ruling.verdicts.skipped()));
     let settled = BTreeSet::from_iter(rulings.iter().flat_map(|it| it.cut.ones()));
     let others = settled.into_iter().map(|it| &history.edits[it].edit);
-    let parts = others.filter(|it| it.priority() != maker.priority()).flat_map(Edit::parts);
+    let parts = others.filter(|it| it.priority() != maker.priority()).chain([maker]).flat_map(Edit::parts);
     let gone = BTreeSet::from_iter(parts.filter_map(|(at, op)| match op {
         Op::Delete { shape } => Some(shape.resolve(at.with_part(0))),
         Op::Remove { constraint, .. } if !skipped.contains(&at) => Some(constraint.resolve(at.with_part(0))),
