@@ -80,4 +80,7 @@ Its first seeds found two faults of the system. One was [a deletion before the c
 In 2450003030 a review rejected a constraint after the last cut. Only a cut writes the record, and none was due, so the author's inbox lacked that until somebody's next edit. The arbiter now cuts if its trailing copy has rows to write.
 
 **Still open.** That run then lacked a notice. A colleague's edit had named a write, and displaced it only through the constraint that was rejected later. No name is judged again for a late rejection, so the write stays unwatched.
-The seed has since shifted, and a scenario that is expected to fail has the case. The store that did not load has not been seen again.
+The seed has since shifted, and a scenario that is expected to fail has the case.
+
+**The store that did not load** came again in 2452201126. Its snapshot had two things of one identity. A layout checks an edit's identities only if it is no later than its writer's last, and a copy's snapshot leaves out retired writers.
+So the second side of a fork was applied unchecked. An edit of an unknown writer is now checked unless it is later than all that the layout has.

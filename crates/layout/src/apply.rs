@@ -109,7 +109,9 @@ impl Layout {
     /// must still see its own next edit.
     pub(crate) fn is_new(&self, edit: &Edit) -> bool {
         let last = self.writers.get(edit.writer);
-        last.is_none_or(|last| edit.seq > last.seq && (edit.time > last.time || !self.has_identity_of(edit)))
+        // A snapshot leaves out a retired writer, and keeps what that has made.
+        let last_us = last.map_or(self.latest_time, |it| it.time);
+        last.is_none_or(|it| edit.seq > it.seq) && (edit.time > last_us || !self.has_identity_of(edit))
     }
 
     /// Whether an edit is later than its writer's last, by both number and time.

@@ -216,3 +216,15 @@ fn a_rejection_that_comes_after_its_edit_was_settled_asks_for_a_cut_even_after_a
     yard.cut([]);
     assert!(!yard.trailing.has_rows() && yard.inbox(BEN).len() == 1);
 }
+
+#[test]
+fn a_copy_whose_snapshot_lacks_the_retired_writer_gives_no_identity_twice() {
+    let mut yard = Yard::new();
+    let [(west, mut live), (east, _)] = yard.sides(&yard.copy(), [&create("West"), &create("East")]);
+    live.apply_ruling(&Ruling { retired: vec![(west.writer, 1)], ..Ruling::default() });
+    let mut copy = Layout::load(&live.live_snapshot()).unwrap();
+    assert_eq!(copy.last_seq(west.writer), 0);
+    copy.apply(&Edit { seq: 2, ..east });
+    copy.solve();
+    assert!(Layout::load(&copy.live_checkpoint()).is_ok());
+}
