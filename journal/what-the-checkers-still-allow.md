@@ -89,6 +89,6 @@ notes such evidence, and reports it after the reload that ends the parting. Igno
 Rulings only count those that missed a step. So that count is compared for each ruling, with the late edits of the cuts that it releases, all of which must then be excused.
 I first planted a fault in the arbiter, which gave one cut in eight no grace. Both checks caught it in the same 15 of 30 calm seeds, so it showed nothing, and was dropped. The test instead plants one overdue edit beside an excused one that is in time. The totals passed that. 200 calm seeds pass the narrower check.
 
-**The excuse for an untold write** whose author saw it go covered every settled write that an edit names, even where that name does not count, and any change of its sources. A second reader narrowed it: the edit must not name the write, must not have only rejected definitions, and must take the value away or displace a source of it.
+**The excuse for an untold write** whose author saw it go covered every settled write that an edit names, even where that name does not count, and any change of its sources. A second reader narrowed it: the edit must not name the write, must not have only rejected definitions, and must take the value away or displace a source of it. It has since [gone with its rule](bugs/equal-writes-gave-a-false-notice.md#the-rule-for-groups-was-taken-out).
 
 **Hidden checks** had been added to what a layout shows, since an answer without a site can have an import under way. A check that stayed hidden then looked right. The model now works out from its own curtains which are hidden, and pictures say so. The test plants a layout that has missed its curtain's verdict.

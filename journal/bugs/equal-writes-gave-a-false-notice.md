@@ -87,6 +87,8 @@ Neither was built. Both put work on every edit to spare one click, after two peo
 
 ## Groups
 
+This rule was [taken out again](#the-rule-for-groups-was-taken-out).
+
 The settled case of a group needed nothing new in an edit. The earlier analysis asked for a solve at each edit, and a record of when each group last changed. Neither is needed if the question is put only for a write that is about to be told as lost.
 
 A cut lists the settled writes that edits displace, with the rulings that their authors had. A fallen write goes with one of those if that author had it too, both attributes have since moved by the same distance, and they are joined by two-ended ties that the author had. The author saw the source's value, so the ties showed the other's.
@@ -128,7 +130,7 @@ No row closes the issue alone, and none is impossible. Ties that scale and add n
 ## A write that was its own companion
 
 The rule for groups made a true loss silent. A named write is listed as displaced before settlement judges the name. If the name did not count, and the value went later in the same cut, the write matched itself: it had moved as far, and was joined to itself.
-The checkers' new excuse covered just that. Once it was narrowed, seed 1001000007 failed within 400. A write that is watched again now takes none along, and goes with none. `a_write_whose_name_did_not_count_is_not_its_own_companion` failed without that.
+The checkers' new excuse covered just that. Once it was narrowed, seed 1001000007 failed within 400. A write that is watched again now takes none along, and goes with none. `a_write_whose_name_did_not_count_is_lost_to_the_next_edit_of_its_cut` failed without that.
 
 ## A ruling does not prove a twin
 
@@ -146,3 +148,26 @@ Two more seeds had a write deleted in silence by somebody who had never seen it.
 | 2452200225 | The deleter had the cut, but its corrections come in a later ruling. A second removal's keep still hid the write there | A deletion names every source that its author saw. So it no longer gives up one that is a source in the settled layout |
 
 All three fixes err towards a needless notice, of the kind that level 7 always gave.
+
+## The rule for groups was taken out
+
+Seeds 100000015 and 300000393 had the same kind of cause as the last. In each, somebody deleted a shape after the ruling that had cut a colleague's move of it. The move showed in the settled layout, so it was given up. But the deleter had another value before them.
+
+| seed | the move | the deleter saw | why |
+|---|--:|--:|---|
+| 100000015 | 473.349 | -892.950 | A removal carried a keep for a tie that had been rejected. Only a later ruling took that keep away |
+| 300000393 | 139.189 | 127.979 | The copy had the ruling that cut the move, and not yet the one that released the cut with its corrections |
+
+**The wrong guess** was that whoever has a write's ruling sees what settlement sees. A ruling proves that they had the write. Their screen also depends on unsettled edits that they had or lacked, and on corrections that were still to come.
+The rule for companions rests on the same guess, since it reads ties and distances from the settled layout. The rule for one attribute does not: it compares two writes, and reads no layout.
+
+| option | against |
+|---|---|
+| Give up only what is no source, as for seed 2452200225 | One more patch for the same guess. A keep can hide a write that is no source just as well |
+| Take out the rule for deletions alone | No seed of these two blames companions, but we have no argument that they are sound |
+| **Take out both** | Chosen. The needless notice for groups is a known issue again, with tests that are expected to fail |
+
+The checkers' excuse for a write that was seen to go went with them, so they are as strict as before the rule. The workload of groups stays, and so does the fix for its seed 561.
+`a_write_is_lost_to_a_deleter_who_saw_the_keep_of_a_rejected_tie_in_its_place` and `so_it_is_if_they_lacked_an_edit_by_which_it_shows_after_all` both failed with the rule as it first was.
+
+A sound rule must have the author name the write, since only the author knows what showed.

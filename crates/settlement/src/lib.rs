@@ -36,7 +36,7 @@ use self::deferred::Deferred;
 pub use self::forerunner::Forerunner;
 use self::forked::{Forked, Rivals, Ties};
 use self::level_7::Level7;
-use self::lost::{Aftermath, LateTies, Lines, Namings, Recorder, Row, Rules, Timing, trace_winners};
+use self::lost::{Aftermath, Lines, Namings, Recorder, Row, Rules, Timing, trace_winners};
 use self::notes::{Kept, Place};
 use self::replay::{Reopened, Replayed, replay};
 pub use self::stepper::RemovalOrder;
@@ -49,7 +49,7 @@ pub use self::understudy::Understudy;
 const FORMAT: u8 = 5;
 
 /// What a recorder has in a checkpoint from format 5 on.
-type Facts = (Lines, Namings, Vec<u64>, LateTies);
+type Facts = (Lines, Namings, Vec<u64>);
 
 /// What a cut found.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -596,11 +596,8 @@ impl Trailing {
         let layout = self.layout.checkpoint();
         let aftermath = if let Watch::On(it) = &self.watch { Some(&it.aftermath) } else { None };
         let aftermath = aftermath.filter(|it| !it.is_empty()).map(|it| (it, &self.level_7));
-        let facts = if let Watch::On(it) = &self.watch {
-            Some((&it.lines, &it.namings, it.rulings(), &it.late_ties))
-        } else {
-            None
-        };
+        let facts =
+            if let Watch::On(it) = &self.watch { Some((&it.lines, &it.namings, it.rulings())) } else { None };
         let facts = aftermath.and(facts).filter(|it| it.1.has_begun());
         let facts = facts.map(|it| (it, self.forked.claims(), &self.owed));
         let format = 3 + u8::from(aftermath.is_some()) + u8::from(facts.is_some());
@@ -648,13 +645,12 @@ impl Trailing {
         forked.vacated = vacated;
         let ((aftermath, level_7), rest): ((Aftermath, _), _) =
             if version < 4 { (Default::default(), rest) } else { postcard::take_from_bytes(rest)? };
-        let (((lines, namings, rulings, late_ties), claims, owed), rest): ((Facts, _, _), _) =
+        let (((lines, namings, rulings), claims, owed), rest): ((Facts, _, _), _) =
             if version < 5 { (Default::default(), rest) } else { postcard::take_from_bytes(rest)? };
         forked.ousts = namings.has_begun();
         forked.take_claims(claims);
         if let Some(recorder) = watch.recorder() {
             (recorder.aftermath, recorder.lines, recorder.namings) = (aftermath, lines, namings);
-            recorder.late_ties = late_ties;
             recorder.take_rulings(rulings);
         }
         let in_range = annals.lifts < Priority::MAX_PART && forked.is_in_range();

@@ -104,11 +104,7 @@ pub(crate) fn walk(solver: &Solver, con: Con, mut visit: impl FnMut(Attr) -> boo
 }
 
 /// The attributes that can be reached from some, through each constraint that `passes` from the one before.
-pub(crate) fn spread(
-    solver: &Solver,
-    mut stack: Vec<Attr>,
-    passes: impl Fn(Con, Attr) -> bool,
-) -> FxHashSet<Attr> {
+fn spread(solver: &Solver, mut stack: Vec<Attr>, passes: impl Fn(Con, Attr) -> bool) -> FxHashSet<Attr> {
     let mut reached: FxHashSet<Attr> = stack.iter().copied().collect();
     while let Some(attr) = stack.pop() {
         for con in solver.constraints_at(attr).filter(|&con| passes(con, attr)) {

@@ -76,7 +76,7 @@ impl From<Edit> for Authored {
 
 impl Authored {
     /// Has the edit say how many rulings its author had, if it may displace a write. It then also gives up the settled writes
-    /// that showed beneath or beside that one, which no copy can name. Call it before [`state_in_full`](Self::state_in_full).
+    /// that lay beneath that one with the same value, which no copy can name. Call it before [`state_in_full`](Self::state_in_full).
     pub fn state_rulings(&mut self, count: u64) {
         let (edit, here) = (&self.edit, self.edit.priority());
         let overwrites =
@@ -84,9 +84,7 @@ impl Authored {
         // Whoever takes back their own write does not mean a colleague's to go with it.
         let takes_back = edit.gesture().is_some_and(|it| it.role != loft_layout::Role::Do)
             || edit.ops.iter().any(|op| matches!(op, Op::Intent(Intent::TakeBack(_))));
-        let displaces = edit.ops.iter().any(overwrites)
-            || edit.named().next().is_some()
-            || edit.deletions().next().is_some();
+        let displaces = edit.ops.iter().any(overwrites) || edit.named().next().is_some();
         if displaces && !takes_back && edit.ops.len() < MAX_NEW_OPS - 1 {
             self.edit.ops.push(Op::HadRulings(count));
         }

@@ -135,29 +135,6 @@ impl<'a> Names<'a> {
             && later.iter().any(|it| it.2 == value && is_settled(it.0) && is_alone(it.0))
     }
 
-    /// Whether an edit's author saw a write's value, and by that edit took it away or displaced a source of it. A write that
-    /// the edit names goes by the rule for names alone, and rejected definitions take nothing away.
-    pub fn was_seen_to_go(&self, write: Priority, edit: &Edit, authors: &Layout) -> bool {
-        let names = |at: Priority| edit.named().any(|run| run.contains(&at));
-        let found = writes_in(self.edits.iter()).find(|it| it.0 == write);
-        let Some((_, (shape, field), value)) = found.filter(|_| !names(write) && !self.is_void(edit)) else {
-            return false;
-        };
-        let showing = |layout: &Layout| {
-            layout.raw().attr_of(shape, field).filter(|&it| layout.shown(it) == value.or_empty(field).shown())
-        };
-        let Some(attr) = showing(authors) else { return false };
-        let mut after = authors.clone();
-        after.apply(edit);
-        after.solve();
-        let is_displaced = |source| {
-            let at = authors.solver.written(source).1;
-            names(at) || after.solver.written(source).1 != at
-        };
-        showing(&after).is_none()
-            || authors.solver.sources_behind(attr, &mut Default::default()).into_iter().any(is_displaced)
-    }
-
     fn spares(&self, edit: &Edit, work: Id) -> bool {
         self.idle.contains(&(work, edit.span().start)) || self.is_void(edit)
     }

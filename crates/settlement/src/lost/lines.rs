@@ -56,10 +56,10 @@ impl Lines {
 }
 
 /// Forgets the older half of some facts if they are too many, and then returns the date up to which it has.
-pub(super) fn halve<K: Ord, V, D: Ord + Copy>(
+pub(super) fn halve<K: Ord, V>(
     facts: &mut BTreeMap<K, V>,
-    date: impl Fn(&V) -> D,
-) -> Option<D> {
+    date: impl Fn(&V) -> Priority,
+) -> Option<Priority> {
     (facts.len() > MOST_FACTS).then(|| {
         let mut dates = Vec::from_iter(facts.values().map(&date));
         let (_, &mut middle, _) = dates.select_nth_unstable(facts.len() - MOST_FACTS / 2);

@@ -8,8 +8,7 @@
 //! has only rejected definitions.
 //!
 //! Of two equal writes only the later is a source. An edit that displaces it gives up the earlier too, if it says that its author
-//! [had the ruling](loft_layout::Op::HadRulings) which cut that. The same goes for [two in one group](companions), and for
-//! any write that shows on a shape which the edit deletes.
+//! [had the ruling](loft_layout::Op::HadRulings) which cut that.
 //!
 //! A write to a deleted shape is replaced by its user's later one to any shape of that line.
 //!
@@ -18,7 +17,6 @@
 
 mod aftermath;
 mod causes;
-mod companions;
 mod grave;
 #[cfg(test)]
 mod growth;
@@ -41,7 +39,6 @@ mod tracing;
 pub use loft_layout::{Closing, Key, NotAKey};
 
 pub(crate) use self::aftermath::Aftermath;
-pub(crate) use self::companions::LateTies;
 pub use self::grave::{BuriedTie, Grave, Shape};
 pub(crate) use self::lines::Lines;
 pub(crate) use self::namings::Namings;

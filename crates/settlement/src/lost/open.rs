@@ -11,7 +11,6 @@ use serde::ser::SerializeMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::companions::Displaced;
 use super::shelf::Shelf;
 
 /// An attribute: its shape's identity and its field.
@@ -74,10 +73,6 @@ pub(crate) struct Open {
     /// The writers that the step in hand has found to have forked. A copy takes one side and skips the other until it is
     /// mended, so no ruling shows that it has had their writes.
     pub forkers: FxHashSet<Writer>,
-    /// While the edit in hand displaces writes: how many rulings its author had, if it says.
-    pub displacer_had: Option<u64>,
-    /// The numbers that were displaced so in the cut in hand, and that those rulings had cut.
-    pub displaced: Vec<Displaced>,
 }
 
 /// Where to find one edit's.
@@ -234,11 +229,6 @@ impl Open {
     fn unlist(&mut self, at: Priority, write: &Write) {
         let edit = at.with_part(0);
         let listing = self.edits.get_mut(&edit).expect("an open write is listed");
-        if let (Some(had), &Value::Number(value)) = (self.displacer_had, &write.value)
-            && listing.ruling <= had
-        {
-            self.displaced.push(Displaced { at, place: write.place.clone(), value, had });
-        }
         self.size_bytes -= write.size_bytes();
         listing.open -= 1;
         if listing.open == 0 {
@@ -280,7 +270,7 @@ impl Open {
     }
 
     /// The first ruling with which a copy must have had one of them. As a rule, that has cut it.
-    pub fn ruling_of(&self, write: Priority) -> u64 {
+    fn ruling_of(&self, write: Priority) -> u64 {
         if self.forkers.contains(&write.writer()) { u64::MAX } else { self.edits[&write.with_part(0)].ruling }
     }
 

@@ -20,8 +20,7 @@ use super::spared::{always_counts, covers_all, is_void, still_sources};
 use super::stirred::Stirred;
 use super::successors::Overdue;
 use super::{
-    Aftermath, BuriedTie, Closing, Entry, Grave, Key, LateTies, Lines, Namings, Row, Shape, Spared, Thing,
-    Work,
+    Aftermath, BuriedTie, Closing, Entry, Grave, Key, Lines, Namings, Row, Shape, Spared, Thing, Work,
 };
 use crate::annals::{Annals, AnnalsError, Library};
 use crate::deferred::Deferred;
@@ -72,8 +71,6 @@ pub(crate) struct Recorder {
     pub lines: Lines,
     #[serde(skip)]
     pub namings: Namings,
-    #[serde(skip)]
-    pub late_ties: LateTies,
 }
 
 /// What is gathered during a cut.
@@ -300,22 +297,16 @@ impl Recorder {
         rejected: &BTreeSet<Id>,
     ) -> Reading<'a> {
         let (here, sure) = (edit.priority(), timing != Timing::Belated);
-        let had = edit.rulings_had().filter(|_| self.cut.rules == Rules::Level8);
-        if let Some(had) = had {
+        if let Some(had) = edit.rulings_had().filter(|_| self.cut.rules == Rules::Level8) {
             let is_void =
                 LazyCell::new(|| is_void(edit, rejected) || self.cut.moving.contains(&edit.span().start));
             self.open.take_echoes(edit, had, |run| always_counts(edit, run, rejected) || !*is_void);
-            self.give_up_deleted(layout, edit, had);
         }
         let mut given_up = self.at_stake(edit);
-        self.open.displacer_had = had;
         let named = self.take_names(layout, edit, rejected);
-        // If it has taken over from a colleague, the writes that it replaces may have been no sources.
-        self.open.displacer_had.take_if(|_| edit.named_of_others().next().is_some());
         let mut needs_replay = timing != Timing::OnTime && !covers_all(edit, &named);
         let restores = !self.cut.is_at_level_6() && loft_layout::restores_work(&edit.ops);
         self.open.take_writes(edit, self.cut.rules, sure);
-        self.open.displacer_had = None;
         let early = self.early.extract_if(here..=here.with_part(Priority::MAX_PART), |_, _| true);
         for (first, last) in Vec::from_iter(early) {
             given_up.extend(self.named_early(first..=last));
@@ -332,22 +323,6 @@ impl Recorder {
         let unties = !deletes && !self.cut.is_at_level_6();
         let templates = edit.ops.iter().filter_map(template).collect();
         Reading { own_names, templates, unties, sure, named, needs_replay, given_up }
-    }
-
-    /// Gives up the writes that show on the shapes which an edit deletes, if its author `had` their rulings. It names only sources.
-    /// So it has not seen one that is a source and has no name, as when a keep had yet to be corrected.
-    fn give_up_deleted(&mut self, layout: &Layout, edit: &Edit, had: u64) {
-        let named = LazyCell::new(|| BTreeMap::from_iter(edit.named().map(RangeInclusive::into_inner)));
-        let raw = layout.raw();
-        let was_seen = |&(at, write): &(Priority, &Write)| {
-            self.open.ruling_of(at) <= had
-                && named.range(..=at).next_back().is_none_or(|(_, &last)| at > last)
-                && reading::shows(layout, write.place.0, &write.place.1, &write.value)
-                && raw.attr_of(write.place.0, &write.place.1).and_then(|it| raw.write_in_force(it))
-                    != Some(at)
-        };
-        let seen = edit.deletions().flat_map(|(_, shape)| self.open.on(shape)).filter(was_seen);
-        Vec::from_iter(seen.map(|it| it.0)).into_iter().for_each(|at| drop(self.open.remove(at)));
     }
 
     /// Takes in the shapes that an edit brings back.
@@ -453,9 +428,6 @@ impl Recorder {
     /// Notes that an edit may be settled after later ones.
     pub fn note_overdue(&mut self, edit: &Edit) {
         self.cut.overdue.note(edit);
-        if self.cut.rules == Rules::Level8 {
-            self.late_ties.note(edit, self.open.ruling);
-        }
     }
 
     /// Gives up what an edit names of others. Returns the colleagues' writes among that, which it may yet spare.

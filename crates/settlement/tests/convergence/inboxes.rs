@@ -91,8 +91,6 @@ struct Yard {
     rulings: Vec<Ruling>,
     /// The priorities that two edits have.
     forged: BTreeSet<Priority>,
-    /// Each edit that says how many rulings its author had, with the layout that it was made on.
-    authors: Vec<(Edit, Layout)>,
     has_groups: bool,
 }
 
@@ -157,10 +155,8 @@ impl Yard {
 
     fn edit(&mut self, desk: usize, writer: Writer, request: &Request) {
         let Desk { layout, unsent, rulings, .. } = &mut self.desks[desk];
-        let before = layout.clone();
         if let Ok(mut authored) = layout.author(writer, self.now_us, request) {
             authored.state_rulings(*rulings);
-            self.authors.extend(authored.edit.rulings_had().map(|_| (authored.edit.clone(), before)));
             unsent.push(authored.edit);
         }
     }
@@ -201,8 +197,8 @@ impl Yard {
         self.rulings.push(ruling);
     }
 
-    /// Returns how many writes were lost, how many were replaced on their lines, and how many went unnamed in an author's sight.
-    fn check(&mut self) -> [usize; 3] {
+    /// Returns how many writes were lost, and how many were replaced on their lines.
+    fn check(&mut self) -> [usize; 2] {
         let mut told = self.servers[0].told();
         let is_forged = |priority: Priority| self.forged.contains(&priority.with_part(0));
         let (twins, mut placed): (Vec<_>, Vec<_>) =
@@ -219,24 +215,14 @@ impl Yard {
             let index = self.settled.iter().position(|it| it.priority() == op.with_part(0));
             1 + self.cuts.partition_point(|&count| Some(count) <= index) as u64
         };
-        let mut seen_to_go = 0;
-        let mut is_given_up = |key: &Key, id| match told.contains_key(key) {
+        let is_given_up = |key: &Key, id| match told.contains_key(key) {
             is_told if names.is_in_doubt(&twins, id) => !is_told,
             true => {
                 let winner = told[key].entry.winner.filter(|&it| !is_forged(it) && told[key].entry.sure);
                 names.gives_up(id) && !names.was_spared(id)
                     || winner.is_some_and(|it| names.must_go_with_its_equal(id, it, ruling_of))
             }
-            false => {
-                let saw_it_go = |(edit, layout): &(Edit, Layout)| {
-                    edit.rulings_had() >= Some(ruling_of(id))
-                        && self.settled.contains(edit)
-                        && names.was_seen_to_go(id, edit, layout)
-                };
-                names.gives_up(id)
-                    || names.is_displaced_echo(&twins, id, ruling_of(id))
-                    || self.authors.iter().find(|it| saw_it_go(it)).inspect(|_| seen_to_go += 1).is_some()
-            }
+            false => names.gives_up(id) || names.is_displaced_echo(&twins, id, ruling_of(id)),
         };
         due.keys.retain(|key| !matches!(*key, Key::Work(id) if is_given_up(key, id)));
         let rejections = self.rulings.iter().flat_map(|it| &it.verdicts.rejected);
@@ -268,11 +254,11 @@ impl Yard {
             untold.is_empty() && needless.is_empty(),
             "no inbox has {untold:?}, and {needless:?} are not lost"
         );
-        [due.keys.len(), due.rewritten.len(), seen_to_go]
+        [due.keys.len(), due.rewritten.len()]
     }
 }
 
-fn play(seed: u64, has_groups: bool) -> [usize; 3] {
+fn play(seed: u64, has_groups: bool) -> [usize; 2] {
     loft_layout::Tuning::draw(seed);
     let desks = USERS.map(|_| Desk {
         layout: Layout::new(),
@@ -293,7 +279,6 @@ fn play(seed: u64, has_groups: bool) -> [usize; 3] {
         cuts,
         rulings,
         forged,
-        authors: Vec::new(),
         has_groups,
     };
     let everybody = Vec::from_iter(0..USERS.len());
@@ -332,7 +317,5 @@ fn after_every_cut_the_inboxes_are_those_of_the_plain_rule() {
 
 #[test]
 fn so_they_are_where_people_bring_groups_to_the_same_places() {
-    let seen_to_go: usize = seeds(300).map(|seed| play(seed, true)[2]).sum();
-    println!("seen to go: {seen_to_go}");
-    assert!(seen_to_go > 0);
+    assert!(seeds(300).map(|seed| play(seed, true)[0]).sum::<usize>() > 0);
 }

@@ -15,7 +15,7 @@ use loft_wire::{Author, Level, Reading, Whose};
 use super::claims::Placed;
 use super::{Check, Checked, ensure, oracle};
 use crate::Tally;
-use crate::history::{Edits, History, Made, Ruled};
+use crate::history::{Edits, History, Ruled};
 
 /// A page holds an entry or two.
 const PAGE_BYTES: usize = 200;
@@ -214,14 +214,10 @@ pub fn follow_the_rule(
         // Level 7 counted the names of an edit that had to move, whatever its verdicts.
         let names_it =
             |edit: &&Edit| placed.moved.contains(edit) && edit.named().any(|run| run.contains(&id));
-        let ruling = ruling_of(history, id);
         names.gives_up(id)
             || names.is_in_doubt(&placed.moved, id)
-            || names.is_displaced_echo(&placed.moved, id, ruling)
+            || names.is_displaced_echo(&placed.moved, id, ruling_of(history, id))
             || cut_at_level_7(history).any(|edit| names_it(&edit))
-            || history.saved.ones().map(|it| &history.edits[it]).any(|Made { edit, after, .. }| {
-                edit.rulings_had() >= Some(ruling) && names.was_seen_to_go(id, edit, &history.rebuild(after))
-            })
     };
     let Losses { keys: mut lost, rewritten } = losses(&edits, at_rest, person_of);
     for key in rewritten.into_iter().filter(|it| began_at_level_7(history, it.1)).map(|it| Key::Work(it.0)) {

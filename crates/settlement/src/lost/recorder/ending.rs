@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use super::{Cut, Recorder, note_write};
 use crate::lost::open::{Rules, Write};
 use crate::lost::spared::unnaming;
-use crate::lost::{Entry, Grave, Row, Shape, Work, companions, reading};
+use crate::lost::{Entry, Grave, Row, Shape, Work, reading};
 
 impl Recorder {
     /// The rows of a cut, given the layout that it came to. `is_awaited` says which rejected definitions may yet come,
@@ -23,9 +23,8 @@ impl Recorder {
         self.gestures.end_cut();
         let mut cut = std::mem::take(&mut self.cut);
         self.aftermath.is_upgraded = !cut.is_at_level_6();
-        let fallen = self.stirred.fallen(layout, &self.open);
-        companions::give_up(&mut self.open, &fallen, &self.late_ties, layout);
-        let mut lost = Vec::from_iter(fallen.into_iter().filter_map(|at| Some((at, self.open.remove(at)?))));
+        let fallen = self.stirred.fallen(layout, &self.open).into_iter();
+        let mut lost = Vec::from_iter(fallen.filter_map(|at| Some((at, self.open.remove(at)?))));
         let on_lines = self.follow_lines(layout, &mut cut, &mut lost);
         let untold = lost.iter().filter(|(at, Write { place: (shape, field), .. })| {
             let last_lost = self.contests.get(shape).and_then(|it| it.get(field)).map(|it| it.newest_lost);
