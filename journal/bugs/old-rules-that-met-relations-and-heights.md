@@ -14,7 +14,7 @@ Closing up the flanges on such a fall would be better than a problem. It needs a
 
 One was new code: field welds were split at spaces too, so `1 500` was a weld at 500 and one at 1, which meant the elbow's. Only `;` parts them now.
 
-**A thaw's write replaces the one that told** whether a size was ever given. So a shape that somebody set to 0 by 0, and then froze, is now a point after the thaw, as it is after an export and import. Skipping the write would let an earlier offline write through the freeze. A second kind of thaw's write would tell them apart only for thaws to come, and was not built.
+**A thaw's write replaces the one that told** whether a size was ever given. Taking it for no size hid a shape that somebody had set to 0 by 0. Skipping the write would let an earlier offline write through the freeze, and looking at the write that it replaces would depend on the order of edits. So the thaw's author, who can still see that write, marks each shape that never had a size. The mark is the removal of an attribute that nobody has, which thaws could always carry. Without it a shape is listed, so one that was thawed before level 8 is listed though it may be a point.
 
 **A restore knew nothing of rows.** Bringing a pipe's rows back with it would recut the rest of the ship, and leaving them recuts the pipe. Only its user knows which is meant, so either is a question, worked out from the plan's result. A release of a part did not cover its rows at all, so they could not be restored from it. It does now, as its file always has.
 

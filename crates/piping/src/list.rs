@@ -1,6 +1,6 @@
 //! The search for problems, part by part.
 
-use loft_layout::{Field, ShapeView, is_thawed};
+use loft_layout::{Field, ShapeView};
 use loft_solver::Con;
 
 use crate::relations::bounds::{formulas_of, is_outdated};
@@ -144,20 +144,14 @@ impl Plant<'_> {
         })
     }
 
-    /// A frame is a line, a row is not drawn, and a shape that has never been given a size is a point. A thaw gives none.
+    /// A frame is a line, a row is not drawn, and a shape that has never been given a size is a point.
     fn flatness(self, shape: u32) -> Option<Problem> {
         let sizes = [self.raw().attr(shape, &Field::W)?, self.raw().attr(shape, &Field::H)?];
         let (zero, what) =
             sizes.into_iter().zip(["width", "height"]).find(|it| self.solver().value(it.0) == 0)?;
         let id = self.raw().shape_id(shape);
-        let is_given = |size| {
-            let write = self.solver().written(size).1;
-            self.solver().value(size) != 0
-                || !self.solver().is_source(size)
-                || write.with_part(0) != id.with_part(0) && !is_thawed(write)
-        };
         let has_area = !matches!(self.raw().kind(shape), "frame" | ROW_KIND);
-        (has_area && sizes.into_iter().any(is_given)).then(|| Problem {
+        (has_area && !self.layout.shape_at(shape)?.never_had_a_size()).then(|| Problem {
             kind: ProblemKind::Flat,
             subject: self.raw().attr_name(zero),
             id,

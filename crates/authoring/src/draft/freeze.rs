@@ -53,6 +53,7 @@ impl Draft<'_> {
 
     pub(super) fn thaw(&mut self, name: &str) -> Result<(), Refusal> {
         self.has_thaw = true;
+        self.solve();
         self.push(Op::Thaw(self.accepted_freeze(name)?.thaw().into()))
     }
 

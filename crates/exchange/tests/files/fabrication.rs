@@ -326,7 +326,6 @@ fn nor_with_a_shape_that_never_had_a_size() {
 }
 
 #[test]
-#[should_panic(expected = "the thaw has hidden it")]
 fn a_shape_that_was_given_no_size_on_purpose_is_still_flat_after_a_thaw() {
     let mut layout = Layout::new();
     edit(&mut layout, json!({"op": "create", "shape": "A", "kind": "box", "w": 50, "h": 50}));
@@ -335,7 +334,29 @@ fn a_shape_that_was_given_no_size_on_purpose_is_still_flat_after_a_thaw() {
     assert_eq!(problems(&layout), ["flat: A has no width"]);
     edit(&mut layout, json!({"op": "thaw", "freeze": "block"}));
     judge(&mut layout);
-    assert_eq!(problems(&layout), ["flat: A has no width"], "the thaw has hidden it");
+    assert_eq!(problems(&layout), ["flat: A has no width"]);
+}
+
+#[test]
+fn each_thaw_tells_anew_whether_a_shape_ever_had_a_size_and_shows_no_attribute_for_it() {
+    let mut layout = Layout::new();
+    edit(&mut layout, json!({"op": "create", "shape": "A", "kind": "box"}));
+    let count = |layout: &Layout| layout.shape("A").unwrap().attributes().count();
+    let (before, mut listed) = (count(&layout), Vec::new());
+    for is_set in [false, false, true, false] {
+        if is_set {
+            set(&mut layout, json!({"A.w": 5}));
+            set(&mut layout, json!({"A.w": 0}));
+        }
+        freeze(&mut layout, "id = A");
+        let while_frozen = problems(&layout);
+        edit(&mut layout, json!({"op": "thaw", "freeze": "block"}));
+        judge(&mut layout);
+        layout = Layout::load(&layout.snapshot()).unwrap();
+        assert_eq!((problems(&layout), count(&layout)), (while_frozen, before));
+        listed.push(problems(&layout).len());
+    }
+    assert_eq!(listed, [0, 0, 1, 1]);
 }
 
 #[test]

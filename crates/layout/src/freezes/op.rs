@@ -152,6 +152,7 @@ pub struct Thaw {
     pub name: String,
     pub(crate) ended: Box<[Ref]>,
     /// The attributes that were added to its shapes in ignorance of it, which it has hidden. They are taken away.
+    /// One more marks each shape that [never had a size](crate::ShapeView::never_had_a_size).
     pub strays: Vec<(Id, Field)>,
 }
 

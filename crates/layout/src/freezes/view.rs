@@ -1,9 +1,15 @@
 //! Reading freezes.
 
+use std::sync::LazyLock;
+
 use loft_solver::{Hold, Holds, Tier};
 
-use super::{Freeze, Sign, Thaw};
+use super::{Freeze, Sign, Thaw, is_thawed};
 use crate::{AttributeView, Field, Id, Layout, Reason, Refusal, ShapeView, Subject, Value};
+
+/// A thaw's writes replace those that told whether a shape ever had a size. So it takes this attribute, which no shape has,
+/// from each that had none. All that remains of that is the write, and nobody is shown it.
+static SIZED: LazyLock<Field> = LazyLock::new(|| Field::Number("\0sized".into()));
 
 /// One freeze, with the parts that have mended it.
 #[derive(Clone, Copy)]
@@ -108,13 +114,15 @@ impl<'a> FreezeView<'a> {
         pins
     }
 
-    /// The op that would end it.
+    /// The op that would end it. Solve first.
     pub fn thaw(&self) -> Thaw {
         let layout @ Layout { solver, .. } = self.layout;
         let strays = self.shapes().flat_map(|shape| {
             let is_hidden = |attr| solver.pin(attr).is_some_and(|pin| pin.value == loft_solver::ABSENT);
             let hidden = layout.further_attrs(shape.slot()).filter(move |&(_, attr)| is_hidden(attr));
-            hidden.map(move |(field, _)| (shape.id(), field.clone()))
+            let sized = (shape.never_had_a_size() && layout.raw().may_change_types()).then_some(&*SIZED);
+            let fields = hidden.map(|(field, _)| field).filter(|&field| *field != *SIZED).chain(sized);
+            fields.map(move |field| (shape.id(), field.clone()))
         });
         let ended = [self.id].into_iter().chain(layout.freezes.parts_of(self.id)).map(crate::Ref).collect();
         Thaw { name: self.sign().name.clone(), ended, strays: strays.collect() }
@@ -181,6 +189,20 @@ impl<'a> ShapeView<'a> {
     #[inline]
     pub fn freeze(&self) -> Option<FreezeView<'a>> {
         self.layout().freezes.of_shape(self.slot()).map(|tier| self.layout().freeze_of_tier(tier))
+    }
+
+    /// Whether it was made with no width and no height, and has been given neither since. A thaw gives none.
+    pub fn never_had_a_size(&self) -> bool {
+        let (layout @ Layout { solver, .. }, shape) = (self.layout(), self.slot());
+        let edit_of = |attr| solver.written(attr).1.with_part(0);
+        let is_as_made = |size| {
+            let is_noted = || layout.attr(shape, &SIZED).map(edit_of) == Some(edit_of(size));
+            solver.value(size) == 0
+                && solver.is_source(size)
+                && (edit_of(size) == self.id().with_part(0)
+                    || is_thawed(solver.written(size).1) && is_noted())
+        };
+        [Field::W, Field::H].iter().all(|field| layout.attr(shape, field).is_some_and(is_as_made))
     }
 
     /// Whether it is in any.
