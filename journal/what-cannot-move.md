@@ -79,8 +79,25 @@ An identity counts as shared only if it lies in a later edit's first claim, and 
 Its first seeds found two faults of the system. One was [a deletion before the corrections](bugs/equal-writes-gave-a-false-notice.md#nor-all-that-it-has-cut).
 In 2450003030 a review rejected a constraint after the last cut. Only a cut writes the record, and none was due, so the author's inbox lacked that until somebody's next edit. The arbiter now cuts if its trailing copy has rows to write.
 
-**Still open.** That run then lacked a notice. A colleague's edit had named a write, and displaced it only through the constraint that was rejected later. No name is judged again for a late rejection, so the write stays unwatched.
-The seed has since shifted, and a scenario that is expected to fail has the case.
+That run then lacked a notice, through [a name that rested on the rejected tie](#a-tie-that-is-rejected-late).
 
 **The store that did not load** came again in 2452201126. Its snapshot had two things of one identity. A layout checks an edit's identities only if it is no later than its writer's last, and a copy's snapshot leaves out retired writers.
 So the second side of a fork was applied unchecked. An edit of an unknown writer is now checked unless it is later than all that the layout has.
+
+**A second reading of the checkers** found two too loose. The check that an equal write goes with its twin skipped every write of a writer that ever forks, though settlement only doubts those that were cut by the time that it saw the fork.
+And nothing refused an `ousted` entry for something that had been removed before the second edit came. Both are now checked.
+
+## A tie that is rejected late
+
+Ana sets A.x, and Ben moves B, which is tied to it. His edit names her write, so it leaves the watch. If the tie is rejected after all that was settled, her value shows again. It could then be overwritten unseen, and she was not told.
+
+| option | why not |
+|---|---|
+| Watch every write that the rejection makes a source | It misses one that was overwritten before the verdict came, which the plain rule calls lost. It also watches writes that their own authors gave up |
+| Watch every write that a colleague has named since the tie was made | Each ordinary change through any tie since then would give a false notice |
+| **Replay from the tie's time, and judge the names again** | Chosen. It is the replay that overdue edits have, and only its spared writes are used |
+
+The checkpoint has that time until the next cut, so a server fetches the volumes first and keeps them. It costs one replay for each cut that follows such a verdict.
+
+No replay reaches a name from before the horizon. There the first option applies, to writes that a colleague had named. If the trailing copy has forgotten who named one, it is watched, so the error is a needless notice.
+A write that was overwritten before the verdict, and named before the horizon, stays given up. It never showed again, and the colleague who named it had seen it and replaced it.

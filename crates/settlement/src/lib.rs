@@ -190,10 +190,17 @@ impl Trailing {
     pub fn note(&mut self, ruling: &Ruling) {
         self.progress.rejected.extend(ruling.verdicts.skipped());
         let is_late = |layout: &Layout, id: Id| layout.has_constraint(id) || !ruling.verdicts.judges(id);
-        if let Some(recorder) = self.watch.recorder() {
-            ruling.verdicts.rejected.iter().for_each(|it| recorder.note_rejection(&mut self.layout, it));
+        let apply = |layout: &mut Layout| _ = layout.raw_mut().apply_verdicts(&ruling.verdicts, is_late);
+        match self.watch.recorder() {
+            Some(it) => it.note_verdicts(&mut self.layout, &ruling.verdicts, self.annals.horizon_us(), apply),
+            None => apply(&mut self.layout),
         }
-        self.layout.raw_mut().apply_verdicts(&ruling.verdicts, is_late);
+    }
+
+    /// The earliest time from which the next cut will replay, whatever edits it has.
+    fn reopened_from_us(&self) -> Option<u64> {
+        let doubted_us = if let Watch::On(it) = &self.watch { it.namings.doubted_from_us } else { None };
+        self.reopened.from_us.into_iter().chain(doubted_us).min()
     }
 
     /// States whether the next cut yields [rows](Settlement::rows), before its ruling is [noted](Self::note). One that an
@@ -254,7 +261,7 @@ impl Trailing {
     pub fn volumes_needed(&self) -> impl Iterator<Item = &Volume> {
         let new = self.progress.buffered.iter().filter(|edit| self.may_be_new(edit));
         let new = new.map(|edit| edit.time).filter(|&time| time <= self.bound());
-        self.annals.volumes_for(new.chain(self.reopened.from_us).min().unwrap_or(u64::MAX))
+        self.annals.volumes_for(new.chain(self.reopened_from_us()).min().unwrap_or(u64::MAX))
     }
 
     /// Settles a part of a long cut: the buffered edits that are overdue, or up to a time. It reads no volume,
@@ -302,6 +309,11 @@ impl Trailing {
         if let Some(recorder) = self.watch.recorder() {
             recorder.reject_undeleted(&self.progress.buffered);
             recorder.note_spared(spared);
+            if let Some(from_us) = recorder.namings.doubted_from_us.take() {
+                let reopened = Reopened::rejudging(from_us, self.progress.rejected.clone());
+                let replayed = replay(&self.layout, &mut self.annals, reopened, self.order, library)?;
+                recorder.note_spared(replayed.spared);
+            }
             recorder.withdraw_names(&self.annals, &self.forked, library)?;
             recorder.meet_successors(&self.layout, &self.annals, &self.forked, library)?;
         }
@@ -365,7 +377,7 @@ impl Trailing {
     }
 
     fn bind(&mut self, retention: Option<Retention>, library: &mut dyn Library) -> Result<(), AnnalsError> {
-        let needed_us = self.reopened.from_us.into_iter().chain(self.awaited_us).min();
+        let needed_us = self.reopened_from_us().into_iter().chain(self.awaited_us).min();
         match retention {
             Some(it) => self.annals.bind(it, needed_us.unwrap_or(u64::MAX), library)?,
             None => self.annals = Annals::starting_at(self.progress.bound_us),

@@ -29,6 +29,8 @@ pub(crate) struct Reopened {
     /// Those that are older than the horizon.
     belated: Spans,
     traced: BTreeSet<Priority>,
+    /// The rejected definitions that the annals may not have been told of.
+    rejected: BTreeSet<Id>,
     /// The rules by which to find what is [`Spared`], if that is wanted.
     pub naming: Option<Rules>,
     /// Whether the cut has found a name to be in vain, by keeps that may be wrong.
@@ -49,6 +51,11 @@ impl Reopened {
     /// For a replay from a time, which takes in what has been reinstated since.
     pub fn reinstating(from_us: u64) -> Self {
         Self { from_us: Some(from_us), is_certain: true, ..Self::default() }
+    }
+
+    /// For a replay from a time that only finds what is [`Spared`], now that some definitions are rejected.
+    pub fn rejudging(from_us: u64, rejected: BTreeSet<Id>) -> Self {
+        Self { naming: Some(Rules::Level8), rejected, ..Self::reinstating(from_us) }
     }
 
     pub fn add(&mut self, edit: &Edit, is_belated: bool) {
@@ -114,6 +121,7 @@ pub(crate) fn replay(
         written,
         belated,
         traced,
+        rejected,
         naming,
         has_spared,
         sharing,
@@ -121,7 +129,7 @@ pub(crate) fn replay(
     else {
         return Ok(Replayed::default());
     };
-    let mut past = Past { belated, ..Past::default() };
+    let mut past = Past { belated, rejected, ..Past::default() };
     let mut spared = Spared::under(naming.unwrap_or_default());
     annals.read_from(from_us, library, |chapter| {
         // Writes alone only displace more.

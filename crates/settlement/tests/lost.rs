@@ -1034,22 +1034,58 @@ fn a_write_is_lost_to_a_deleter_who_had_its_cut_and_not_the_corrections_that_sho
     assert_eq!(office.recorded().len(), 1);
 }
 
-/// A known issue. Only a fork or a rebase has a constraint rejected once it is settled.
-#[test]
-#[should_panic(expected = "Ana is not told")]
-fn a_name_that_rested_on_a_tie_stops_counting_if_that_is_rejected_after_it_was_settled() {
-    let mut office = Office::with(&["c: B.x = A.x"]);
+/// Ana's A.x 5 is displaced through a tie by somebody's B.x 7.
+fn with_a_write_displaced_through_a_tie(by: usize, forgets: bool) -> Office {
+    let mut office = Office { forgets, ..Office::with(&["c: B.x = A.x"]) };
     office.people[CY].is_away = true;
-    for (who, words) in [(ANA, "A.x 5"), (BEN, "B.x 7")] {
+    for (who, words) in [(ANA, "A.x 5"), (by, "B.x 7")] {
         office.edit(who, words);
         office.settle();
     }
+    office
+}
+
+/// Only a fork or a rebase has a constraint rejected once it is settled.
+fn reject_the_tie(office: &mut Office) {
     let (id, mut ruling) = (office.arbiter.constraint("c").unwrap().id(), Ruling::default());
     ruling.verdicts.rejected.push(Rejection::forgotten(id, "c".into()));
     office.trailing.note(&ruling);
+    office.trailing = Trailing::load(&office.trailing.checkpoint()).unwrap();
     office.cut(ruling);
-    assert_eq!(office.trailing.layout().get("A.x"), Some(Value::Number(5_000)));
-    office.edit(CY, "A.x 9");
+}
+
+fn is_ana_told(office: &mut Office) -> bool {
     office.people[CY].is_away = false;
-    assert!(office.recorded().iter().any(|it| it.starts_with("Ana's A.x 5")), "Ana is not told");
+    office.settle();
+    office.open.values().any(|it| it.loser() == writer(ANA))
+}
+
+#[test]
+fn a_name_that_rested_on_a_tie_stops_counting_if_that_is_rejected_after_it_was_settled() {
+    for (by, forgets) in [(BEN, false), (BEN, true), (ANA, false), (ANA, true)] {
+        let mut office = with_a_write_displaced_through_a_tie(by, forgets);
+        reject_the_tie(&mut office);
+        assert_eq!(office.trailing.layout().get("A.x"), Some(Value::Number(5_000)));
+        office.edit(CY, "A.x 9");
+        assert_eq!(is_ana_told(&mut office), by == BEN, "{by} {forgets}");
+    }
+}
+
+#[test]
+fn so_it_does_if_the_write_had_been_overwritten_by_then() {
+    let mut office = with_a_write_displaced_through_a_tie(BEN, false);
+    office.edit(CY, "A.x 9");
+    assert!(!is_ana_told(&mut office));
+    reject_the_tie(&mut office);
+    assert!(is_ana_told(&mut office));
+}
+
+#[test]
+fn a_write_that_shows_again_is_not_lost_to_one_who_sees_it() {
+    for forgets in [false, true] {
+        let mut office = with_a_write_displaced_through_a_tie(BEN, forgets);
+        reject_the_tie(&mut office);
+        office.edit(BEN, "A.x 9");
+        assert!(!is_ana_told(&mut office));
+    }
 }

@@ -8,6 +8,7 @@ use loft_layout::Priority;
 use serde::{Deserialize, Serialize};
 
 use super::lines::halve;
+use super::open::Write;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Namings {
@@ -15,6 +16,10 @@ pub(crate) struct Namings {
     by: BTreeMap<Priority, Priority>,
     /// It has all those of the edits after this time. There is none before level 8.
     whole_after_us: Option<u64>,
+    /// The time of the earliest settled definition that has been rejected since the last cut.
+    pub doubted_from_us: Option<u64>,
+    /// The writes which that has made sources, and whose names no replay can reach.
+    pub(super) shown_again: Vec<(Priority, Write)>,
 }
 
 impl Namings {
@@ -30,6 +35,12 @@ impl Namings {
 
     pub(super) fn note(&mut self, write: Priority, edit: Priority) {
         self.by.insert(write, edit);
+    }
+
+    /// Whether a colleague's edit up to a time may have taken a write out of the watch.
+    pub(super) fn may_be_upto(&self, write: Priority, time_us: u64) -> bool {
+        let may_be_forgotten = Some(write.time()) <= self.whole_after_us && write.time() <= time_us;
+        self.by.get(&write).map_or(may_be_forgotten, |edit| edit.time() <= time_us)
     }
 
     /// Whether one of some edits may be the one that took a write out of the watch.

@@ -1,6 +1,7 @@
 //! The rule as the trailing copy applies it. It is shown each edit before that is settled, and the layout after each cut.
 
 mod ending;
+mod rejudging;
 mod vacating;
 
 use std::cell::LazyCell;
@@ -133,7 +134,7 @@ impl Recorder {
     }
 
     /// Takes in a rejection, before its constraint is dropped.
-    pub fn note_rejection(&mut self, layout: &mut Layout, rejection: &Rejection) {
+    fn note_rejection(&mut self, layout: &mut Layout, rejection: &Rejection) {
         self.rows.push(Row::Rejected(rejection.clone().into()));
         if rejection.subject == Subject::Freeze {
             let work = Work::Unfrozen(rejection.clone());
@@ -223,6 +224,9 @@ impl Recorder {
                 self.open.begin_rulings();
             }
             self.namings.go_on_from(settled_us);
+            for (at, write) in std::mem::take(&mut self.namings.shown_again) {
+                self.watch_again(at, write);
+            }
         }
     }
 

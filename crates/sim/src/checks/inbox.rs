@@ -162,6 +162,7 @@ pub fn follow_the_rule(
         tally.check("what could not be made again was ousted, and its maker told");
         let has_cause = placed.fixed.contains(&entry.id.with_part(0)) && placed.is_shared(entry.id);
         ensure!(has_cause, Check::Inbox, "{entry:?} could have been made again");
+        ensure!(!placed.ended[0].contains(&entry.id), Check::Inbox, "{entry:?} had gone already");
     }
     let stood = |id: &&Id| !twins.first_keeps && !skipped.contains(id) && !placed.ended[1].contains(id);
     for &id in placed.contested.iter().filter(stood) {
@@ -208,7 +209,7 @@ pub fn follow_the_rule(
             let winners = shown.iter().filter(|it| it.entry.id == id).filter_map(|it| it.entry.winner);
             let mut winners = winners.filter(|&it| is_one_edits(&Key::Work(it)));
             return names.gives_up(id) && !names.was_spared(id) && !names.is_in_doubt(&placed.moved, id)
-                || !history.forkers.contains(&id.writer())
+                || !has_forked_since(history, id)
                     && winners.any(|it| names.must_go_with_its_equal(id, it, |op| ruling_of(history, op)));
         }
         // Level 7 counted the names of an edit that had to move, whatever its verdicts.
@@ -291,6 +292,19 @@ fn is_lost_in_reach(history: &History, edits: &[&Edit], at_rest: &Layout, entry:
     };
     let kept = Vec::from_iter(edits.iter().copied().filter(|edit| !is_dropped(edit)));
     losses(&kept, at_rest, person_of).keys.contains(&entry.key())
+}
+
+/// Whether the cut of an op, or a later one, has shown its writer to have forked. No ruling then proves that a copy had it.
+fn has_forked_since(history: &History, op: Id) -> bool {
+    let own = history.saved.ones().filter(|&it| history.edits[it].edit.writer == op.writer());
+    let cut_of = |index| history.rulings.iter().position(|it| it.cut.contains(index));
+    let own = own.take_while(|_| history.forkers.contains(&op.writer()));
+    let mut own = Vec::from_iter(own.map(|it| (cut_of(it), &history.edits[it].edit)));
+    own.sort_by_key(|(cut, edit)| (*cut, edit.time));
+    let since = own.iter().find(|it| it.1.priority() == op.with_part(0)).and_then(|it| it.0);
+    own.iter().enumerate().any(|(nth, (cut, edit))| {
+        *cut >= since && own[..nth].iter().any(|(_, it)| edit.seq <= it.seq || edit.time <= it.time)
+    })
 }
 
 /// The number of the ruling that cut an op. All before the first cut of level 8 count as the last of them.
