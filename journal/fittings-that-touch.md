@@ -22,7 +22,7 @@ The shared end does the work for any stretch, by a script or an unseen colleague
 The editor works both out when a gesture ends, from the pipe before and after, beside the ranks. So placing, pasting, dragging, typing and a stretch that brings two together need no code of their own. It also carries a seated fitting after a tee, which shows only at the drop.
 An old offset counts from the middle, so old fittings that touch get their seats together.
 
-A script that states two seats from different ends is told while they touch. If it stretches the pipe without looking, it gets the distances that it asked for.
+A script that stated two seats from different ends was at first only told while they touched, so its next stretch parted them unlisted. Its edit now writes the name itself, which also holds against a colleague's unseen stretch. A hidden record, like the ranks, would have needed its own way through restores, copies and files. An editor's edits are left alone: its undo knows only what it asked for, and it names its rows when the gesture ends.
 
 The test of two people's gestures now measures every pair that touched, and needed no new gesture to fail.
 

@@ -205,7 +205,8 @@ impl Editor {
             && (matches!(request, Request::Set { .. })
                 || matches!(items(request), [Request::Verbatim, Request::Set { .. }]));
         let meant = if is_frame { request.clone().into_shift() } else { request.clone() };
-        let writer = host.edit_from(&meant.in_gesture(self.history.gesture(role)), sight.as_ref())?;
+        let sight = sight.unwrap_or_else(|| host.layout().sight());
+        let writer = host.edit_from(&meant.in_gesture(self.history.gesture(role)), Some(&sight))?;
         self.note_writer(writer);
         self.history.record(before, request, host.layout());
         self.layout_changed(host.layout());

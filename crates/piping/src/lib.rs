@@ -177,6 +177,9 @@ pub trait ShapePiping<'a> {
     /// The fittings among those, each with the stretch that it takes up.
     fn fittings_along(self) -> Vec<(ShapeView<'a>, Span)>;
 
+    /// The pairs of those that touch and count from different ends, where the later does not name the earlier.
+    fn straddlers(self) -> Vec<[ShapeView<'a>; 2]>;
+
     /// A pipe's centre line in space, unless one of its numbers is an error.
     fn run(&self) -> Option<Run>;
 
@@ -257,6 +260,10 @@ impl<'a> ShapePiping<'a> for ShapeView<'a> {
 
     fn fittings_along(self) -> Vec<(ShapeView<'a>, Span)> {
         Plant::of(self.layout()).fittings_along(self.slot())
+    }
+
+    fn straddlers(self) -> Vec<[ShapeView<'a>; 2]> {
+        Plant::of(self.layout()).straddlers(self.slot())
     }
 
     fn run(&self) -> Option<Run> {

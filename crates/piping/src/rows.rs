@@ -58,9 +58,27 @@ impl<'a> Plant<'a> {
             .then(|| self.solver().value(seat) < 0)
     }
 
+    fn against(self, fitting: u32) -> Option<u32> {
+        self.raw().shape_named(self.text_named(fitting, AGAINST)?)
+    }
+
+    /// The neighbours on a pipe that touch, and that a stretch would part with no name to show it.
+    pub(crate) fn straddlers(self, pipe: u32) -> Vec<[ShapeView<'a>; 2]> {
+        if !self.tied_to_pipe(pipe).into_iter().any(|it| self.counts_from_end(it) == Some(true)) {
+            return Vec::new();
+        }
+        let straddle = |[one, other]: &&[(ShapeView, Span); 2]| {
+            let ends = self.counts_from_end(one.0.slot()).zip(self.counts_from_end(other.0.slot()));
+            one.1.touches(other.1)
+                && ends.is_some_and(|it| it.0 != it.1)
+                && self.against(other.0.slot()) != Some(one.0.slot())
+        };
+        self.fittings_along(pipe).array_windows().filter(straddle).map(|pair| pair.map(|it| it.0)).collect()
+    }
+
     /// Two fittings of a pipe that have been parted, or that touch and would be parted unnoticed.
     pub(crate) fn broken_row(self, pipe: u32) -> Option<Problem> {
-        let against = |fitting| self.raw().shape_named(self.text_named(fitting, AGAINST)?);
+        let against = |fitting| self.against(fitting);
         let may_matter = |it| against(it).is_some() || self.counts_from_end(it) == Some(true);
         (self.raw().kind(pipe) == PIPE_KIND && self.tied_to_pipe(pipe).into_iter().any(may_matter))
             .then_some(())?;
@@ -71,16 +89,8 @@ impl<'a> Plant<'a> {
             Some(([other, fitting], "were put together, and have come apart on"))
         });
         let (pair, what) = parted.or_else(|| {
-            let [one, other] = fittings.array_windows().find(|[one, other]| {
-                let ends = self.counts_from_end(one.0).zip(self.counts_from_end(other.0));
-                one.1.touches(other.1)
-                    && ends.is_some_and(|it| it.0 != it.1)
-                    && against(other.0) != Some(one.0)
-            })?;
-            Some((
-                [one.0, other.0],
-                "touch, and a stretch would part them, since they count from both ends of",
-            ))
+            let pair = self.straddlers(pipe).first()?.map(|it| it.slot());
+            Some((pair, "touch, and a stretch would part them, since they count from both ends of"))
         })?;
         let shapes = [pipe, pair[0], pair[1]];
         let [own, first, second] = shapes.map(|shape| self.raw().shape_name(shape));

@@ -15,6 +15,7 @@ mod readings;
 mod relate;
 mod removals;
 mod rivals;
+mod rows;
 mod steady;
 mod through;
 mod tidy;
@@ -298,7 +299,7 @@ fn draft(
     let outcome = outcome.and_then(|()| draft.loosen()).and_then(|()| draft.note_shift());
     let outcome = outcome.and_then(|()| draft.end_exemptions());
     let outcome = outcome.and_then(|()| draft.check_growth()).and_then(|()| draft.record_newcomers(&retied));
-    let outcome = outcome.and_then(|()| draft.name_displaced());
+    let outcome = outcome.and_then(|()| draft.name_straddlers()).and_then(|()| draft.name_displaced());
     let outcome = outcome.and_then(|()| draft.check_size()).and_then(|()| draft.check_thaw_is_alone());
     let outcome = outcome.and_then(|()| if keep { draft.note_heard(writer) } else { Ok(()) });
     if let Some(look) = rehearsal.filter(|_| outcome.is_ok()) {

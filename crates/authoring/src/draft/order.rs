@@ -82,6 +82,17 @@ impl Draft<'_> {
         ops.into_iter().try_for_each(|op| self.push(op))
     }
 
+    /// Each of some pipes once, in order, having solved the layout if there are any.
+    pub(super) fn solved<T: Ord>(&mut self, mut pipes: Vec<T>) -> Vec<T> {
+        if !pipes.is_empty() {
+            self.catch_up();
+            self.solve();
+        }
+        pipes.sort_unstable();
+        pipes.dedup();
+        pipes
+    }
+
     /// Solve first.
     pub(super) fn record_newcomers(&mut self, retied: &Pairs) -> Result<(), Refusal> {
         let (raw, here, mut pipes) = (self.layout.raw(), self.context.edit, Vec::new());
@@ -93,13 +104,7 @@ impl Draft<'_> {
                 pipes.extend(slots.filter(|&it| raw.kind(it) == PIPE_KIND).map(|it| (raw.shape_id(it), it)));
             }
         }
-        if pipes.is_empty() {
-            return Ok(());
-        }
-        self.catch_up();
-        self.solve();
-        pipes.sort_unstable();
-        pipes.dedup();
+        let pipes = self.solved(pipes);
         let (is_new, mut ops) = (|id: Id| id.with_part(0) == here, Vec::new());
         for pipe in pipes.into_iter().filter_map(|it| self.layout.shape_at(it.1)) {
             // One that comes back finds its guests with the ranks that they had on it.

@@ -126,10 +126,10 @@ fn an_old_valve_and_its_flange_get_seats_together() {
 }
 
 #[test]
-fn a_script_that_seats_two_against_each_other_from_both_ends_is_told() {
+fn two_that_touch_from_both_ends_with_no_name_are_listed() {
     let (mut desk, [valve, flange]) = straddling(true);
-    let values = json!({format!("{flange}.sits_at"): -480, format!("{flange}.sits_against"): ""});
-    desk.edit(json!({"op": "set", "values": values}));
+    desk.edit(json!({"op": "set", "values": {format!("{flange}.sits_at"): -480}}));
+    desk.edit(json!({"op": "set", "values": {format!("{flange}.sits_against"): ""}}));
     let wrong = "touch, and a stretch would part them, since they count from both ends of P";
     assert_eq!(desk.wrongs(), [format!("{valve} and {flange} {wrong}")]);
     assert_eq!(desk.call("acceptOrder", json!({"pipe": "P"})), true);
@@ -138,13 +138,47 @@ fn a_script_that_seats_two_against_each_other_from_both_ends_is_told() {
 }
 
 #[test]
-#[should_panic(expected = "they have parted unlisted")]
-fn so_is_one_that_then_stretches_the_pipe_without_looking() {
-    let (mut desk, [_, flange]) = straddling(true);
-    let values = json!({format!("{flange}.sits_at"): -480, format!("{flange}.sits_against"): ""});
-    desk.edit(json!({"op": "set", "values": values}));
-    desk.stretch("x2", 2000);
-    assert!(desk.cuts("P").len() == 2 || !desk.wrongs().is_empty(), "they have parted unlisted");
+fn two_that_a_script_seats_together_from_both_ends_are_listed_once_any_stretch_parts_them() {
+    for (is_unseen, is_frozen) in [(false, false), (true, false), (false, true)] {
+        let (mut desk, [valve, flange]) = straddling(true);
+        let apart = json!({format!("{valve}.sits_at"): 100, format!("{flange}.sits_at"): -480, format!("{flange}.sits_against"): ""});
+        desk.edit(json!({"op": "set", "values": apart}));
+        if is_frozen {
+            desk.edit(json!({"op": "freeze", "freeze": "f", "shapes": [flange]}));
+        }
+        desk.judge();
+        let mut colleague = desk.colleague();
+        desk.host.edits.clear();
+        let seating = json!({"op": "set", "values": {format!("{valve}.sits_at"): 450}});
+        desk.edit(json!({"op": "batch", "edits": [seating, {"op": "gesture", "gesture": 7, "role": "do"}]}));
+        if is_frozen {
+            desk.edit(json!({"op": "thaw", "freeze": "f"}));
+            desk.judge();
+        }
+        if is_unseen {
+            colleague.stretch("x2", 2000);
+            desk.exchange(&mut colleague);
+        } else {
+            desk.stretch("x2", 2000);
+        }
+        let [one, other] = if is_frozen { [&flange, &valve] } else { [&valve, &flange] };
+        assert_eq!(desk.wrongs(), [format!("{one} and {other} were put together, and have come apart on P")]);
+    }
+}
+
+#[test]
+fn so_are_two_that_it_seats_with_an_empty_name_or_widens_until_they_touch() {
+    for width in [40, 20] {
+        let (mut desk, [valve, flange]) = straddling(true);
+        let values = json!({format!("{flange}.sits_at"): -480, format!("{flange}.w"): width, format!("{flange}.sits_against"): ""});
+        desk.edit(json!({"op": "set", "values": values}));
+        desk.edit(json!({"op": "set", "values": {format!("{flange}.w"): 40}}));
+        desk.stretch("x2", 2000);
+        assert_eq!(
+            desk.wrongs(),
+            [format!("{valve} and {flange} were put together, and have come apart on P")]
+        );
+    }
 }
 
 #[test]
