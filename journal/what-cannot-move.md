@@ -86,6 +86,7 @@ So the second side of a fork was applied unchecked. An edit of an unknown writer
 
 **A second reading of the checkers** found two too loose. The check that an equal write goes with its twin skipped every write of a writer that ever forks, though settlement only doubts those that were cut by the time that it saw the fork.
 And nothing refused an `ousted` entry for something that had been removed before the second edit came. Both are now checked.
+Seed 2452801211 then asked for the ousting of a deleted shape. Its second side came at level 7, which ousts nothing, and the shape went before the third. What had ended is now taken at the first rival that was cut at level 8.
 
 ## A tie that is rejected late
 

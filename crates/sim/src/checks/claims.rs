@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use loft_layout::raw::overlap;
 use loft_layout::{Edit, Id, Layout, Op, Priority, model};
+use loft_wire::Level;
 
 use super::{Check, Checked, ensure, oracle};
 use crate::Tally;
@@ -24,7 +25,7 @@ pub struct Placed {
     rivals: Vec<Edit>,
     /// The shapes and constraints that the first had made in their claims.
     pub contested: Vec<Id>,
-    /// What it had made and others had ended, before the cut that brought the second and after it. That came in some step between.
+    /// What it had made and others had ended, before the cut that first ousted and after it. The rival came in some step between.
     pub ended: [BTreeSet<Id>; 2],
 }
 
@@ -62,7 +63,10 @@ pub fn placed(history: &History, at_rest: &Layout, tally: &mut Tally) -> Checked
             order.sort_by_key(|&at| (cut_of(at), belated.iter().any(|it| *it.0 == made[at])));
             let first = &made[order[0]];
             places[order[0]] = first.clone();
-            let rival = order[1..].iter().find(|&&at| overlap(&made[at].claim(), &first.claim()));
+            let level_of = |at: usize| Some(history.rulings[cut_of(at)?].decision.cut.as_ref()?.level);
+            let ousts = |at: usize| level_of(at) >= Some(Level::PLAIN_UNDOS);
+            let rival =
+                order[1..].iter().find(|&&at| ousts(at) && overlap(&made[at].claim(), &first.claim()));
             let rivals = Vec::from_iter(made.iter().filter(|it| !places.contains(it)).cloned());
             let is_contested = |(id, op): &(Id, &Op)| {
                 matches!(op, Op::Create { .. } | Op::Define { .. })
