@@ -32,8 +32,9 @@ An edit that only defines gives up a colleague's write if it is accepted. When i
 My first version looked for the writes among the annals' edits. Seed 613 of settlement's own check then had a false notice: the write had been replaced in an earlier chapter, which a server need not have.
 So the chapter notes the watched and lost writes that such an edit takes, which is exact, and works for a write that is older than the annals. It costs one write's size for each that an honest definition names.
 
-Two bounds remain. A loss that was dismissed before the edit came is told once more. And a loss that 8 MiB of newer ones had pushed out of the trailing copy's memory is not noted, so it stays closed.
-A second reading reproduced both. Nothing shows that they must stay, so they are known issues, with tests that are expected to fail.
+That left two faults. A loss that was dismissed before the edit came is told once more. And a loss that 8 MiB of newer ones had pushed out of the trailing copy's memory is not noted, so it stays closed.
+Both came from telling a loss afresh. Now the record keeps the entry, out of every inbox, with the edits whose names hide it. Writes and dismissals go on closing it there.
+When the last of those edits moves, it is shown again to whoever still had it open. A larger memory would only have moved the bound, and would not have known of the dismissal.
 
 ## No place left
 

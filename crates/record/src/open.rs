@@ -46,9 +46,26 @@ enum Attribute {
     None,
     OfShape(Id, Field),
     OfLine(Handle, Field),
+    /// It is in no inbox while some edits' [names](loft_settlement::lost::Row::Staked) stand, and is closed for good as any other is.
+    Staked(BTreeSet<Priority>, Box<Attribute>),
+}
+
+impl Attribute {
+    fn bare(&self) -> &Self {
+        if let Self::Staked(_, bare) = self { bare } else { self }
+    }
 }
 
 impl Opening {
+    fn is_shown_to(&self, side: Side) -> bool {
+        self.is_open_for[side as usize] && !matches!(self.attribute, Attribute::Staked(..))
+    }
+
+    /// What takes it out of the inboxes that have it.
+    fn closings(&self, key: Key) -> Vec<Closed> {
+        self.people().filter(|it| self.is_shown_to(it.1)).map(|(writer, side)| (writer, key, side)).collect()
+    }
+
     fn people(&self) -> impl Iterator<Item = (Writer, Side)> + use<> {
         [(self.loser, Side::Loser)].into_iter().chain(self.winner.map(|winner| (winner, Side::Winner)))
     }
@@ -102,8 +119,8 @@ impl Serialize for Open {
 
 fn write_of(id: Priority, opening: &Opening) -> Vec<(Id, Field, Person, Priority)> {
     let under = |shape, field: &Field| (shape, field.clone(), person_of(opening.loser), id);
-    match &opening.attribute {
-        Attribute::None => Vec::new(),
+    match opening.attribute.bare() {
+        Attribute::None | Attribute::Staked(..) => Vec::new(),
         Attribute::OfShape(shape, field) => vec![under(*shape, field)],
         Attribute::OfLine(handle, field) => vec![under(handle.shape, field), under(handle.origin, field)],
     }
@@ -137,14 +154,46 @@ impl Open {
 
     /// Whether an entry is open for one of its people.
     pub fn is_open(&self, key: Key, side: Side) -> bool {
-        self.stored.entries.get(&(key.priority(), key)).is_some_and(|it| it.is_open_for[side as usize])
+        self.stored.entries.get(&(key.priority(), key)).is_some_and(|it| it.is_shown_to(side))
+    }
+
+    /// The entries for some work.
+    fn within(&mut self, first: Priority, last: Priority) -> impl Iterator<Item = (Key, &mut Opening)> {
+        let (first, last) = (*readings_of(first).start(), *readings_of(last).end());
+        let later = self.stored.entries.range_mut((first, Key::Work(first))..).map(|(at, it)| (at.1, it));
+        later.take_while(move |it| it.0.priority() <= last).filter(|it| matches!(it.0, Key::Work(_)))
     }
 
     pub fn named(&mut self, first: Priority, last: Priority) -> Vec<Closed> {
-        let (first, last) = (*readings_of(first).start(), *readings_of(last).end());
-        let later = self.stored.entries.range((first, Key::Work(first))..).map(|(&(_, key), _)| key);
-        let named = later.take_while(|key| key.priority() <= last).filter(|key| matches!(key, Key::Work(_)));
-        Vec::from_iter(named).into_iter().flat_map(|key| self.close(key)).collect()
+        let named = Vec::from_iter(self.within(first, last).map(|it| it.0));
+        named.into_iter().flat_map(|key| self.close(key)).collect()
+    }
+
+    pub fn staked(&mut self, first: Priority, last: Priority, by: Priority) -> Vec<Closed> {
+        let mut closed = Vec::new();
+        for (key, opening) in self.within(first, last) {
+            closed.extend(opening.closings(key));
+            match &mut opening.attribute {
+                Attribute::Staked(namers, _) => _ = namers.insert(by),
+                bare => *bare = Attribute::Staked([by].into(), bare.clone().into()),
+            }
+        }
+        closed
+    }
+
+    /// Returns the entries that no name keeps closed any longer.
+    pub fn withdrawn(&mut self, first: Priority, last: Priority, by: Priority) -> Vec<Key> {
+        let mut freed = Vec::new();
+        for (key, opening) in self.within(first, last) {
+            if let Attribute::Staked(namers, bare) = &mut opening.attribute
+                && namers.remove(&by)
+                && namers.is_empty()
+            {
+                opening.attribute = (**bare).clone();
+                freed.push(key);
+            }
+        }
+        freed
     }
 
     /// Closes a person's entries for earlier writes to a shape or its line, on the shapes that `is_ended` picks. Another of the line
@@ -158,7 +207,7 @@ impl Open {
     ) -> Vec<Closed> {
         let at = |priority| (shape, field.clone(), person_of(write.writer()), priority);
         let earlier = self.writes.range(at(Priority::default())..at(write)).map(|&(.., id)| Key::Work(id));
-        let on = |key: &Key| match &self.stored.entries[&(key.priority(), *key)].attribute {
+        let on = |key: &Key| match self.stored.entries[&(key.priority(), *key)].attribute.bare() {
             Attribute::OfLine(it, _) => it.shape,
             _ => shape,
         };
@@ -187,7 +236,9 @@ impl Open {
         } else if closing == Closing::Restored || is_last {
             return self.close(key);
         }
-        Vec::from_iter(std::mem::take(&mut opening.is_open_for[side as usize]).then_some((writer, key, side)))
+        let was_shown = opening.is_shown_to(side);
+        opening.is_open_for[side as usize] = false;
+        Vec::from_iter(was_shown.then_some((writer, key, side)))
     }
 
     /// Lets go of the entries that have passed the retention, and of the oldest that there is no room for.
@@ -206,7 +257,6 @@ impl Open {
     fn close(&mut self, key: Key) -> Vec<Closed> {
         let Some(opening) = self.stored.entries.remove(&(key.priority(), key)) else { return Vec::new() };
         write_of(key.priority(), &opening).iter().for_each(|write| _ = self.writes.remove(write));
-        let open = opening.people().filter(|&(_, side)| opening.is_open_for[side as usize]);
-        open.map(|(writer, side)| (writer, key, side)).collect()
+        opening.closings(key)
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use loft_layout::{Id, Layout, Writer, WrittenBy};
-use loft_settlement::lost::{BuriedTie, Entry, Grave, Replaced, Row};
+use loft_settlement::lost::{BuriedTie, Entry, Grave, Key, Replaced, Row};
 use loft_settlement::{Library, Trailing};
 use serde::{Deserialize, Serialize};
 
@@ -125,7 +125,7 @@ impl Record {
         let library = &mut staged;
         self.whole_after_us.get_or_insert(if times_us.start == 0 { 0 } else { bound_us });
         let (mut entries, mut graves, mut closings) = (Vec::new(), Graves::default(), Vec::new());
-        let (mut changes, mut tied) = (Vec::new(), Vec::new());
+        let (mut changes, mut tied, mut withdrawn) = (Vec::new(), Vec::new(), Vec::new());
         let (mut removers, mut on_lines) = (BTreeMap::new(), BTreeSet::new());
         for row in rows {
             match row {
@@ -139,9 +139,12 @@ impl Record {
                 Row::Untied { tie, by } => _ = removers.insert(tie, by),
                 Row::OnLine(key) => _ = on_lines.insert(key),
                 Row::Rejected(it) => rejections.push((it.id.writer(), InboxRow::Rejected(*it))),
-                Row::Named { .. } | Row::Wrote { .. } | Row::WroteOnLine { .. } | Row::Closed { .. } => {
-                    closings.push(row)
-                }
+                Row::Withdrawn { first, last, by } => withdrawn.push((first, last, by)),
+                Row::Named { .. }
+                | Row::Staked { .. }
+                | Row::Wrote { .. }
+                | Row::WroteOnLine { .. }
+                | Row::Closed { .. } => closings.push(row),
             }
         }
         self.append(Topic::Changes, changes.into_iter(), bound_us, terms, library)?;
@@ -166,6 +169,9 @@ impl Record {
             opened.insert(entry.key(), (entry, grave));
         }
         let closed = Vec::from_iter(closings.into_iter().flat_map(|row| self.close(row, layout)));
+        let freed = withdrawn.into_iter().flat_map(|(first, last, by)| self.open.withdrawn(first, last, by));
+        let freed = BTreeSet::from_iter(freed);
+        let reopened = self.lots_of(&freed, library)?;
         let closing = |(writer, key, side): Closed| (writer, InboxRow::Closed(key, side));
         let lots = amended
             .into_iter()
@@ -177,6 +183,7 @@ impl Record {
             .map(closing)
             .chain(lots)
             .chain(closed.into_iter().map(closing))
+            .chain(reopened.into_iter().map(|(writer, lot)| (writer, InboxRow::Opened(lot))))
             .chain(rejections);
         let rows = rows.inspect(|&(writer, _)| _ = writers.insert(writer));
         let rows = rows.map(|(writer, row)| (writer.get().into(), encode(&row)));
@@ -254,13 +261,32 @@ impl Record {
                 amended.extend(entries.into_iter().map(|entry| (entry.key(), (entry, grave.clone()))));
             }
         }
-        let mut lots =
-            Vec::from_iter(lots(amended.values().map(|(entry, grave)| (entry.clone(), Some(grave)))));
+        Ok(self.open_lots(amended.values().map(|(entry, grave)| (entry.clone(), Some(grave)))))
+    }
+
+    /// Some entries of earlier cuts, as they were last told.
+    fn lots_of(&self, keys: &BTreeSet<Key>, library: &mut dyn Library) -> Result<Vec<(Writer, Lot)>, Error> {
+        let (losers, mut told) = (keys.iter().map(|it| it.priority().writer().get().into()), BTreeMap::new());
+        for row in self.find_all(Topic::Inboxes, losers, library)? {
+            if let InboxRow::Opened(lot) = row {
+                let entries = lot.into_entries().filter(|it| keys.contains(&it.entry.key()));
+                told.extend(entries.map(|it| (it.entry.key(), it)));
+            }
+        }
+        Ok(self.open_lots(told.values().map(|it| (it.entry.clone(), it.grave.as_ref()))))
+    }
+
+    /// The lots of some entries, for those of their people who have them open.
+    fn open_lots<'a>(
+        &self,
+        entries: impl Iterator<Item = (Entry, Option<&'a Arc<Grave>>)>,
+    ) -> Vec<(Writer, Lot)> {
+        let mut lots = Vec::from_iter(lots(entries));
         lots.retain_mut(|(_, Lot { side, entries, .. })| {
             entries.retain(|entry| self.open.is_open(entry.key(), *side));
             !entries.is_empty()
         });
-        Ok(lots)
+        lots
     }
 
     /// It begins no topic for nothing, since release 0.4.0 could not read the record then.
@@ -278,6 +304,7 @@ impl Record {
     fn close(&mut self, row: Row, layout: &Layout) -> Vec<Closed> {
         match row {
             Row::Named { first, last } => self.open.named(first, last),
+            Row::Staked { first, last, by } => self.open.staked(first, last, by),
             Row::Wrote { shape, field, write } => {
                 self.open.wrote(shape, field, write, |on| on == shape || layout.shape_with(on).is_none())
             }

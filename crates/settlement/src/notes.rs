@@ -11,7 +11,7 @@ use loft_layout::{DecodeError, Edit, Field, Freeze, Id, Layout, Op, Priority, Va
 use loft_solver::{Attr, Con, Rank};
 use serde::{Deserialize, Serialize};
 
-use crate::lost::Write;
+use crate::lost::GivenUp;
 
 /// An attribute: its shape's identity and its field.
 pub(crate) type Place = (Id, Field);
@@ -48,7 +48,7 @@ pub(crate) struct Notes {
     pub reinstated: Vec<Reinstatement>,
     /// The watched or lost writes that its edits [may have named in vain](crate::lost). They come last, and need level 8.
     #[serde(skip)]
-    pub given_up: Vec<(Priority, Write)>,
+    pub given_up: Vec<GivenUp>,
     /// What each writer's last frame in it wrote.
     #[serde(skip)]
     frames: BTreeMap<Writer, Vec<Place>>,

@@ -141,7 +141,8 @@ impl Office {
             }
             Row::Replaced(_) | Row::ReplacedTooMuch => {}
             Row::Buried(grave) => self.graves.push((**grave).clone()),
-            Row::Named { first, last } => self.open.retain(|key, _| !(Key::Work(*first)..=Key::Work(*last)).contains(key)),
+            Row::Withdrawn { .. } => unreachable!("no edit moves here"),
+            Row::Named { first, last } | Row::Staked { first, last, .. } => self.open.retain(|key, _| !(Key::Work(*first)..=Key::Work(*last)).contains(key)),
             Row::Wrote { shape, field, write } => self.open.retain(|_, it| {
                 let is_there = matches!(&it.work, Work::Write { shape: on, field: at, .. } if on.identity() == *shape && at == field);
                 !(is_there && it.loser() == write.writer() && it.id < *write)

@@ -79,7 +79,9 @@ impl Yard {
         self.open.extend(rows.iter().filter_map(opened));
         self.open.retain(|id, entry| {
             !rows.iter().any(|row| match (row, &entry.work) {
-                (Row::Named { first, last }, _) => (first..=last).contains(&id),
+                (Row::Named { first, last } | Row::Staked { first, last, .. }, _) => {
+                    (first..=last).contains(&id)
+                }
                 (Row::Wrote { shape, field, write }, Work::Write { shape: on, field: at, .. }) => {
                     (on.identity(), at, id.writer()) == (*shape, field, write.writer()) && id < write
                 }

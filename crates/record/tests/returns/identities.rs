@@ -165,18 +165,15 @@ fn it_stays_closed_if_something_else_has_ended_it_meanwhile() {
     }
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "it is told again")]
 fn or_if_it_was_dismissed_before_the_lock_came() {
     let (mut yard, copy) = with_a_lost_write();
     dismiss(&mut yard, &copy);
     assert!(told_after_a_lock_has_moved((yard, copy), true, |_, _| {}).is_empty(), "it is told again");
 }
 
-/// A known issue. The trailing copy remembers only the newest lost writes.
+/// The trailing copy remembers only the newest lost writes.
 #[test]
-#[should_panic(expected = "it stays closed")]
 fn it_opens_again_however_much_has_been_lost_since() {
     let (mut yard, copy) = with_a_lost_write();
     let names = Vec::from_iter((0..10_000).map(|it| format!("S{it}")));

@@ -14,10 +14,11 @@ use loft_layout::{
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::vacating::GivenUp;
 use super::causes::Causes;
 use super::open::{Open, Place, Rules, Write, watched_in};
 use super::reading::{self, Ties};
-use super::spared::{always_counts, covers_all, is_void, still_sources};
+use super::spared::{always_counts, covers_all, is_void, naming, only_defines, still_sources};
 use super::stirred::Stirred;
 use super::successors::Overdue;
 use super::{
@@ -123,7 +124,7 @@ pub(crate) struct Reading<'a> {
     /// Whether only a replay can tell if a name counts, since that or its write is out of order.
     pub needs_replay: bool,
     /// What the annals must note, in case a name is [withdrawn](vacating).
-    pub given_up: Vec<(Priority, Write)>,
+    pub given_up: Vec<GivenUp>,
 }
 
 impl Recorder {
@@ -445,6 +446,8 @@ impl Recorder {
             return Vec::new();
         }
         let (mut named, is_void) = (Vec::new(), LazyCell::new(|| is_void(edit, rejected)));
+        let rules = self.cut.rules;
+        let has_names_at_stake = LazyCell::new(|| rules == Rules::Level8 && only_defines(edit));
         for run in edit.named().filter(|run| run.start().with_part(0) != edit.priority()) {
             let is_final = self.cut.is_at_level_6() || always_counts(edit, &run, rejected);
             if is_final || !*is_void {
@@ -452,7 +455,8 @@ impl Recorder {
                 let [open, lost] =
                     [&mut self.open, &mut self.aftermath.lost].map(|it| it.take_name(run.clone()));
                 if open.len() != ops as usize {
-                    self.name_unwatched(layout, run);
+                    let is_staked = !is_final && *has_names_at_stake;
+                    self.name_unwatched(layout, run, is_staked.then(|| edit.span().start));
                 }
                 self.cut.forgiven.extend(lost.iter().map(|it| it.0));
                 named.extend(open.into_iter().chain(lost).filter(|_| !is_final));
@@ -461,11 +465,11 @@ impl Recorder {
         named
     }
 
-    fn name_unwatched(&mut self, layout: &Layout, run: RangeInclusive<Priority>) {
+    fn name_unwatched(&mut self, layout: &Layout, run: RangeInclusive<Priority>, by: Option<Priority>) {
         let (first, last) = (*run.start(), *run.end());
         if layout.has_seen(first) {
             self.doomed.extract_if(run, |_, _| true).for_each(drop);
-            return self.rows.push(Row::Named { first, last });
+            return self.rows.push(naming(first, last, by));
         }
         self.early.entry(first).and_modify(|held| *held = last.max(*held)).or_insert(last);
         if self.early.len() > MOST_EARLY_NAMES {

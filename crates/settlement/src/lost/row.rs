@@ -63,6 +63,24 @@ pub enum Row {
         /// The later write.
         write: Priority,
     },
+    /// As [`Named`](Self::Named), by an edit whose names go if it has to move. This and the next need level 8.
+    Staked {
+        /// The lowest.
+        first: Priority,
+        /// The highest.
+        last: Priority,
+        /// The start of that edit.
+        by: Priority,
+    },
+    /// Such an edit has moved. The entries that nothing else has closed are open as they were.
+    Withdrawn {
+        /// The lowest that it had named.
+        first: Priority,
+        /// The highest.
+        last: Priority,
+        /// Its old start.
+        by: Priority,
+    },
 }
 
 /// One piece of lost work. The loser and the winner read the same entry.

@@ -42,17 +42,26 @@ pub(super) fn covers_all(edit: &Edit, writes: &[(Priority, Place)]) -> bool {
     }
 }
 
+/// The row for a name. One that may be withdrawn says whose it is.
+pub(super) fn naming(first: Priority, last: Priority, by: Option<Priority>) -> Row {
+    by.map_or(Row::Named { first, last }, |by| Row::Staked { first, last, by })
+}
+
 /// A cut's rows, with some writes left out of all that they name. A row closes an entry of its cut whichever comes first.
 pub(super) fn unnaming(rows: Vec<Row>, spared: &BTreeSet<Priority>) -> Vec<Row> {
     let mut kept = Vec::with_capacity(rows.len());
     for row in rows {
-        let Row::Named { first, last } = row else {
-            kept.push(row);
-            continue;
+        let (first, last, by) = match row {
+            Row::Named { first, last } => (first, last, None),
+            Row::Staked { first, last, by } => (first, last, Some(by)),
+            _ => {
+                kept.push(row);
+                continue;
+            }
         };
         let (mut from, step) = (first.part(), Priority::PARTS_PER_OP);
         for end in spared.range(first..=last).map(|it| it.part()).chain([last.part() + step]) {
-            let run = || Row::Named { first: first.with_part(from), last: first.with_part(end - step) };
+            let run = || naming(first.with_part(from), first.with_part(end - step), by);
             kept.extend((from + step <= end).then(run));
             from = end + step;
         }

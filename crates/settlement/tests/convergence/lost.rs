@@ -148,8 +148,13 @@ fn renamed(layout: &Layout) -> impl Iterator<Item = Key> {
 /// The entries that a record of these rows shows.
 pub fn open_entries(rows: &[Row], layout: &Layout, user: impl Fn(Writer) -> u64) -> BTreeMap<Key, Entry> {
     let (mut open, mut graves) = (BTreeMap::<Key, Entry>::new(), BTreeMap::<Id, _>::new());
+    let mut stakes = BTreeSet::new();
     for row in rows {
         match row {
+            &Row::Staked { first, last, by } => {
+                stakes.extend(open.range(Key::Work(first)..=Key::Work(last)).map(|it| (*it.0, by)))
+            }
+            Row::Withdrawn { by, .. } => stakes.retain(|it| it.1 != *by),
             Row::Lost(entry) => {
                 let told = open.insert(entry.key(), (**entry).clone());
                 assert!(
@@ -175,6 +180,7 @@ pub fn open_entries(rows: &[Row], layout: &Layout, user: impl Fn(Writer) -> u64)
             Row::Closed { .. } => unreachable!("nobody closes an entry here"),
         }
     }
+    stakes.iter().for_each(|it| _ = open.remove(&it.0));
     for entry in open.values_mut() {
         entry.shapes().iter().filter_map(|it| graves.get(it)).for_each(|grave| entry.recognise(grave));
     }

@@ -406,7 +406,7 @@ mod tests {
         trailing.note(&ruling);
         twins.into_iter().for_each(|edit| trailing.add(edit));
         let rows = trailing.cut(50, Some(Retention::ALL), &mut library).unwrap().rows;
-        let closes = |row: &Row| matches!(row, Row::Named { first, .. } if first.writer() == ann);
+        let closes = |row: &Row| matches!(row, Row::Named { first, .. } | Row::Staked { first, .. } if first.writer() == ann);
         assert!(!rows.iter().any(closes), "her loss is closed");
     }
 

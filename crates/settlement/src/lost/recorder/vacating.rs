@@ -2,11 +2,13 @@
 //!
 //! An edit that only defines is judged again in its new place, and its names count only if it is accepted there. So the annals
 //! note the writes that it takes out of the watch, and those are watched again when it moves, unless something else has ended them.
+//! One that was lost already has an entry, which the record [opens again](Row::Withdrawn).
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use loft_layout::{Closing, Edit, Id, Key, Layout, Op, Priority};
+use serde::{Deserialize, Serialize};
 
 use super::Recorder;
 use crate::annals::{Annals, AnnalsError, Library};
@@ -14,6 +16,14 @@ use crate::forked::Forked;
 use crate::lost::open::{Open, Rules, Write, writes_in};
 use crate::lost::spared::{always_counts, is_void, only_defines};
 use crate::lost::{Entry, Row, Work};
+
+/// A write that such an edit has named.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct GivenUp {
+    at: Priority,
+    write: Write,
+    was_lost: bool,
+}
 
 impl Recorder {
     /// Notes that an edit will be made again in this cut. Only the verdicts on its new place say whether its names count.
@@ -27,20 +37,23 @@ impl Recorder {
     }
 
     /// The watched and lost writes that such an edit is about to give up.
-    pub(super) fn at_stake(&self, edit: &Edit) -> Vec<(Priority, Write)> {
+    pub(super) fn at_stake(&self, edit: &Edit) -> Vec<GivenUp> {
         let runs = self.has_names_at_stake(edit).then(|| edit.named_of_others()).into_iter().flatten();
         let writes =
             runs.flat_map(|run| self.open.within(run.clone()).chain(self.aftermath.lost.within(run)));
-        writes.map(|(at, write)| (at, write.clone())).collect()
+        writes
+            .map(|(at, write)| GivenUp { at, write: write.clone(), was_lost: self.open.get(at).is_none() })
+            .collect()
     }
 
     /// The same for writes whose name came before them. Whether their people had replaced them is not looked up.
-    pub(super) fn named_early(
-        &self,
-        run: RangeInclusive<Priority>,
-    ) -> impl Iterator<Item = (Priority, Write)> {
+    pub(super) fn named_early(&self, run: RangeInclusive<Priority>) -> impl Iterator<Item = GivenUp> {
         let writes = self.open.within(run).filter(|_| self.cut.rules == Rules::Level8);
-        writes.map(|(at, write)| (at, Write { sure: false, ..write.clone() }))
+        writes.map(|(at, write)| GivenUp {
+            at,
+            write: Write { sure: false, ..write.clone() },
+            was_lost: false,
+        })
     }
 
     /// Stops watching the writes of an edit that is about to be made again.
@@ -51,6 +64,8 @@ impl Recorder {
         }
         if self.has_names_at_stake(edit) {
             self.cut.withdrawn.extend(edit.named_of_others().map(|run| (edit.time, run)));
+            let runs = edit.named_of_others().map(RangeInclusive::into_inner);
+            self.rows.extend(runs.map(|(first, last)| Row::Withdrawn { first, last, by: span.start }));
         }
     }
 
@@ -66,11 +81,14 @@ impl Recorder {
         let Some(from_us) = times_us.into_iter().min() else { return Ok(()) };
         let is_named = |at: &Priority| runs.iter().any(|run| run.contains(at));
         let counts = |edit: &Edit| !edit.makes_something() || forked.holds_claim(edit);
-        let (mut writes, mut rejected) = (Open::default(), BTreeSet::new());
+        let (mut writes, mut lost, mut rejected) = (Open::default(), BTreeSet::new(), BTreeSet::new());
         annals.read_from(from_us, library, |chapter| {
             let notes = chapter.notes()?;
             rejected.extend(notes.rejected);
-            notes.given_up.into_iter().filter(|it| is_named(&it.0)).for_each(|it| writes.insert(it.0, it.1));
+            for GivenUp { at, write, was_lost } in notes.given_up.into_iter().filter(|it| is_named(&it.at)) {
+                lost.extend(was_lost.then_some(at));
+                writes.insert(at, write);
+            }
             Ok(())
         })?;
         annals.read_edits(from_us, library, |edit| {
@@ -78,7 +96,11 @@ impl Recorder {
                 self.end_again(&mut writes, &edit, &rejected);
             }
         })?;
-        writes.iter().for_each(|(at, write)| self.watch_again(at, write.clone()));
+        let writes = writes.iter().map(|(at, write)| (at, write.clone()));
+        let (mut lost, watched): (Vec<_>, Vec<_>) = writes.partition(|it| lost.contains(&it.0));
+        lost.retain(|it| self.unnamed().iter().all(|held| held.get(it.0).is_none()));
+        self.aftermath.remember(&lost);
+        watched.into_iter().for_each(|(at, write)| self.watch_again(at, write));
         Ok(())
     }
 
