@@ -49,8 +49,8 @@ A writer's microsecond has 16 million identities, and any number of edits can cl
 | **Have a server save it again under a writer of its own** | Chosen |
 
 That had been turned down for needing a further stage in `sync`. Sequels have since brought the stage, so it is a list in the trailing checkpoint, which servers read as they do the ledger's.
-The writer follows from the edit without its start, so every server makes the same bytes. A `sync` that waits for the record goes back once if its cut has found such an edit. One that does not can end a moment before it shows.
-That would break promise 6, so it is a known issue. Four runs of the scenario, with one site or three, did not show it.
+The writer follows from the edit without its start, so every server makes the same bytes. A `sync` that waits for the record goes back once if its cut has found such an edit. A watcher's `sync` did not wait for the record, and by reading could end before the edit showed.
+It now waits too, while a doubt is open or once a fork is known. Twins always raise a doubt, and a layout that has had none pays nothing.
 
 ## In the simulator
 

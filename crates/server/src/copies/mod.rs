@@ -405,9 +405,10 @@ impl Copies {
         audience.expire(&duties.desk_at(cx, time_us));
         relays.retain(|&relay, _| audience.has(relay));
         duties.readings.tick(|copy| relays.contains_key(&copy), |copy, it| audience.awaits_page(copy, it));
-        let mut finished = Vec::new();
+        let (mut finished, may_owe) = (Vec::new(), sync::may_owe(cx));
         duties.syncs.retain(|&copy, syncs| {
-            let record = (relays.contains_key(&copy) || audience.follows_inbox(copy)).then_some(settlement);
+            let needs_record = relays.contains_key(&copy) || audience.follows_inbox(copy) || may_owe;
+            let record = needs_record.then_some(settlement);
             finished.extend(syncs.take_finished(cx, record, audience.is_live(copy)).map(|id| (copy, id)));
             audience.has(copy) && !syncs.is_empty()
         });

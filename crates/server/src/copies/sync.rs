@@ -131,6 +131,12 @@ impl Sync {
     }
 }
 
+/// Whether there may be twins among the visible edits. Only the cut that records them shows if one must be saved again.
+pub(super) fn may_owe(cx: &Context) -> bool {
+    let ledger = cx.replica.ledger();
+    ledger.doubts.is_open || Forks::version(&ledger.rulings.register) > 0
+}
+
 /// How far an answered copy must be mended. It may have been fed by any server, so its own word is the only one.
 pub(super) fn mended_upto(cx: &Context) -> u64 {
     let ledger = cx.replica.ledger();

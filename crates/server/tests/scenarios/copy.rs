@@ -35,6 +35,8 @@ pub struct Copy {
     /// It has had an answer to a sync that it is not mended enough for.
     pub must_reload: bool,
     pub unsaved: Vec<Edit>,
+    /// The prints of the edits that it has been told are saved.
+    pub saved_prints: Vec<u64>,
     /// It sends these again on its next connection.
     deposited: Vec<Edit>,
     /// What was said of the last of those.
@@ -78,6 +80,7 @@ impl Copy {
             mended_upto: 0,
             must_reload: false,
             unsaved: Vec::new(),
+            saved_prints: Vec::new(),
             deposited: Vec::new(),
             is_unseen: false,
             sent_seq: 0,
@@ -182,6 +185,7 @@ impl Copy {
                 taken.into_iter().for_each(|(_, more)| self.inbox_request = Some(more));
             }
             ToCopy::Saved { prints, .. } => {
+                self.saved_prints.extend(&prints);
                 self.unsaved.retain(|edit| !prints.contains(&loft_wire::print(&edit.encode())))
             }
             ToCopy::Reached { last, .. } => {

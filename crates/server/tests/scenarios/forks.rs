@@ -87,19 +87,65 @@ fn two_edits_under_one_number_both_take_effect_everywhere_with_one_reload() {
     assert_eq!([honest[0], twins[0]].map(|it| cluster.copies[it].forked.clone()), [vec![], vec![FORKER]]);
 }
 
-/// Their microsecond has no room for them to move to.
+/// An edit that makes a shape at 7. Its microsecond has no room for two such to move to.
+fn huge(name: &str, seq: u64, time_us: u64) -> Edit {
+    let request = Request::Batch(vec![create(name, 0), set(&format!("{name}.x"), 7)]);
+    let edit = loft_layout::Layout::new().author(Writer::from_random(FORKER), time_us, &request);
+    let mut edit = Edit { seq, ..edit.unwrap().edit };
+    edit.ops.resize(2_000_000, Op::Incidental);
+    edit
+}
+
+#[test]
+fn a_watchers_sync_waits_for_huge_twins_though_the_first_server_is_slow_to_save_them_again() {
+    let mut cluster = Cluster::tuned(1, 3, |config| config.request_timeout_us = 20 * SECOND);
+    cluster.raise();
+    cluster.crash(0);
+    cluster.until("another is the arbiter", |it| it.arbiter().is_some_and(|it| it > 0));
+    cluster.start(0);
+    cluster.run(5 * SECOND);
+    let (watcher, time_us) = (cluster.open(2), cluster.time_us());
+    cluster.nodes[0].stalled = Some(Lane::Trailing);
+    for (seq, name) in [(1, "West"), (2, "East")] {
+        let twin = twin(&mut cluster, 2);
+        cluster.send(twin, ToServer::Edits(vec![huge(name, seq, time_us).encode().into()]));
+        cluster.run(SECOND / 10);
+    }
+    cluster.sync(watcher);
+    assert_eq!(["West.x", "East.x"].map(|name| cluster.copies[watcher].get(name)), [Some(7); 2]);
+}
+
+#[test]
+fn a_huge_edit_under_a_number_that_its_server_has_is_not_called_saved() {
+    let mut cluster = Cluster::tuned(1, 1, |_| {});
+    cluster.raise();
+    let (watcher, time_us) = (cluster.open(0), cluster.time_us());
+    let twins = [0, 0].map(|server| twin(&mut cluster, server));
+    for (twin, name) in twins.into_iter().zip(["West", "East"]) {
+        let edit = huge(name, 1, time_us);
+        cluster.send(twin, ToServer::Edits(vec![edit.encode().into()]));
+        cluster.run(SECOND / 10);
+    }
+    cluster.sync(watcher);
+    cluster.run(SECOND);
+    assert_eq!(["West.x", "East.x"].map(|name| cluster.copies[watcher].get(name)), [Some(7), None]);
+    let second = &cluster.copies[twins[1]];
+    let proof = |name| {
+        let bytes = huge(name, 1, time_us).encode();
+        Sent { seq: 1, time_us, bytes: &bytes }.weigh(Evidence::Reached(second.reached))
+    };
+    assert_eq!(["West", "East"].map(proof), [Proof::Saved, Proof::Displaced]);
+    assert!(second.saved_prints.is_empty());
+}
+
 #[test]
 fn edits_that_claim_one_identity_both_take_effect_however_large_they_are() {
     let mut cluster = Cluster::tuned(1, 1, |_| {});
     cluster.raise();
     let (honest, time_us) = (cluster.open(0), cluster.time_us());
     for (seq, name) in [(1, "West"), (2, "East")] {
-        let request = Request::Batch(vec![create(name, 0), set(&format!("{name}.x"), 7)]);
-        let edit = loft_layout::Layout::new().author(Writer::from_random(FORKER), time_us, &request);
-        let mut edit = Edit { seq, ..edit.unwrap().edit };
-        edit.ops.resize(2_000_000, Op::Incidental);
         let twin = twin(&mut cluster, 0);
-        cluster.send(twin, ToServer::Edits(vec![edit.encode().into()]));
+        cluster.send(twin, ToServer::Edits(vec![huge(name, seq, time_us).encode().into()]));
         cluster.run(SECOND / 10);
     }
     let shown = |it: &Cluster| ["West.x", "East.x"].map(|name| it.copies[honest].get(name));
