@@ -71,10 +71,10 @@ A second reading agreed: the two runs differ only in what people meant, and the 
 
 ## A stale mending among edits of level 7
 
-In 0.5.0, a mending can move a value that a colleague has frozen meanwhile, until its verdict. From the first change at level 8 that finds a freeze in the layout, it [cannot](bugs/a-sweep-with-the-new-dice.md#a-stale-mending-moves-a-frozen-value), whichever program made the mending or the freeze.
+In 0.5.0, a mending can move a value that a colleague has frozen meanwhile, until its verdict. From a layout's first change at level 8, it [cannot](bugs/a-sweep-with-the-new-dice.md#a-stale-mending-moves-a-frozen-value), whichever program made the mending or the freeze.
 
 Before that change, the layout is a set of edits and rulings that a copy of 0.5.0 can hold too, or have stored. Copies with the same edits show the same values, and what a release stored opens with the same values. So a new program must show the moved value there, with its breach.
 The only way out is a further edit. The upgrade could make one by itself, which would shorten the time and not end it, since a copy can get the mending first. We do not, because it would change the digest of a layout that nobody has touched.
 
 A second reading agreed for a layout with no edit of level 8, since a copy of 0.5.0 can hold the same edits. It did not for one whose edits of level 8 all found nothing frozen, before a freeze and a mending of level 7 came from offline.
-Any of those edits could have said `OneValue`, so that is a known issue: `nor_after_an_edit_at_level_8_that_found_nothing_frozen`. Saying it in every layout's first change should end it, and was not tried.
+Any of those edits could have said `OneValue`, so every layout's first change at level 8 now does: `nor_after_an_edit_at_level_8_that_found_nothing_frozen`. Opening a layout makes no edit, so its digest stays.

@@ -243,9 +243,7 @@ fn nor_does_one_that_was_made_at_level_7() {
     mend_late(with_an_input_lost_at_level_7(), None, true);
 }
 
-/// A known issue. An edit whose author sees no freeze does not say that it is of level 8.
 #[test]
-#[should_panic(expected = "the stale mending has moved it")]
 fn nor_after_an_edit_at_level_8_that_found_nothing_frozen() {
     let (mut layout, mut late) = (with_an_input_lost_at_level_7(), Vec::new());
     layout.authoring_at_level_7(true, |layout| {

@@ -26,7 +26,8 @@ fn make(layout: &mut Layout, time_us: u64, request: &Request) -> Edit {
 fn one_box() -> Layout {
     let mut layout = Layout::new();
     let values = ["w", "h"].map(|size| (size.into(), NUMBER)).into();
-    make(&mut layout, 1, &Request::Create { shape: "A".into(), kind: "box".into(), values });
+    let create = Request::Create { shape: "A".into(), kind: "box".into(), values };
+    layout.authoring_at_level_7(true, |layout| make(layout, 1, &create));
     layout
 }
 

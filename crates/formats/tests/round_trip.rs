@@ -9,10 +9,14 @@ fn author(layout: &mut Layout, writer: u64, edits: &[&str]) -> Edit {
     layout.author(Writer::from_random(writer), 1, &batch).unwrap().edit
 }
 
+fn add_two_boxes(layout: &mut Layout) {
+    let [a, b] = ["A", "B"].map(|id| format!(r#"{{"op":"create","shape":"{id}","kind":"box"}}"#));
+    author(layout, 1, &[&a, &b]);
+}
+
 fn two_boxes() -> Layout {
     let mut layout = Layout::new();
-    let [a, b] = ["A", "B"].map(|id| format!(r#"{{"op":"create","shape":"{id}","kind":"box"}}"#));
-    author(&mut layout, 1, &[&a, &b]);
+    add_two_boxes(&mut layout);
     layout
 }
 
@@ -40,7 +44,8 @@ fn a_number_and_a_text_of_one_name_from_level_7_both_show() {
     let author = |it: &mut Layout, writer, edits: &[&str]| {
         it.authoring_at_level_7(true, |it| author(it, writer, edits))
     };
-    let mut mine = two_boxes();
+    let mut mine = Layout::new();
+    mine.authoring_at_level_7(true, add_two_boxes);
     let mut theirs = mine.clone();
     let number =
         [r#"{"op":"set","values":{"A.foo":7}}"#, r#"{"op":"define","constraint":"n","eq":"B.w = A.foo"}"#];

@@ -243,7 +243,8 @@ fn random_layout(random: &mut ChaCha8Rng, is_at_level_7: bool) -> Layout {
     let (mut copies, mut edits) = ([Layout::new(), Layout::new()], [Vec::new(), Vec::new()]);
     // Shapes with no attributes put the others at both sides of the end of a block.
     let fillers = Request::Batch((0..50).map(|it| create(&format!("F{it}"), "box", &[])).collect());
-    edits[0].push(copies[0].author(Writer::from_random(1), 1, &fillers).unwrap().edit);
+    let fill = |it: &mut Layout| it.author(Writer::from_random(1), 1, &fillers);
+    edits[0].push(copies[0].authoring_at_level_7(is_at_level_7, fill).unwrap().edit);
     for step in 0..160 {
         let (who, id) = (random.random_range(0..2), format!("S{}", random.random_range(0..24)));
         let name =

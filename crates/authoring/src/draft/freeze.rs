@@ -121,7 +121,7 @@ impl Draft<'_> {
         Ok(())
     }
 
-    /// Tells a layout that has a freeze of level 8, so that no mending can move a frozen value, however old it is.
+    /// Tells a layout of level 8, so that no mending can move a frozen value, however old it is and whenever its freeze comes.
     /// An edit that leaves the digest alone does not, and nor does a thaw, which must be by itself.
     pub(super) fn end_exemptions(&mut self) -> Result<(), Refusal> {
         let changes_layout = |op: &Op| match op {
@@ -130,7 +130,7 @@ impl Draft<'_> {
             _ => matches!(op, Op::Check { .. } | Op::Uncheck { .. } | Op::Freeze(_)),
         };
         let raw = self.layout.raw();
-        let is_due = self.layout.has_freezes() && raw.one_value_us().is_none() && raw.may_change_types();
+        let is_due = raw.one_value_us().is_none() && raw.may_change_types();
         if is_due && self.ops.iter().any(changes_layout) { self.push(Op::OneValue) } else { Ok(()) }
     }
 

@@ -143,9 +143,12 @@ fn a_length_is_in_space_even_if_its_formula_is_older_than_the_heights() {
     desk.lift("P", Some(true), "300");
     assert_eq!(desk.mm(["A.w"]), [500.0]);
 
-    let mut stored = Desk::new(&[r#"{"shape":"A","kind":"box"}"#]);
-    let create =
-        loft_formats::parse_edit(r#"{"op":"create","shape":"P","kind":"pipe","x2":400,"z2":300}"#).unwrap();
+    let mut stored = Desk::new(&[]);
+    let creations = [
+        r#"{"op":"create","shape":"A","kind":"box"}"#,
+        r#"{"op":"create","shape":"P","kind":"pipe","x2":400,"z2":300}"#,
+    ];
+    let create = Request::Batch(creations.map(|it| loft_formats::parse_edit(it).unwrap()).into());
     let old = |layout: &mut loft_layout::Layout, request: &Request| {
         loft_authoring::Authoring::author(layout, loft_layout::Writer::from_random(9), 0, request).unwrap()
     };
