@@ -19,6 +19,7 @@ pub struct Piece {
     /// In order of id.
     shapes: Vec<(String, Handle)>,
     /// A constraint [was in force](Self::was_in_force), or a shape [had missed a turn](Self::had_missed_a_turn).
+    #[serde(rename = "was_in_force")]
     is_marked: bool,
     #[serde(skip)]
     entry: Option<Key>,
