@@ -204,7 +204,8 @@ impl Shelf {
     /// the cut was made before this server's room was known.
     pub fn is_overrun_by(&self, cx: &Context, past_bytes: u64) -> bool {
         let has_room = |peer: usize| cx.peers[peer].volume_room_bytes >= Some(past_bytes);
-        let needed_bytes = self.disk_bytes() + self.reserve_bytes(cx) + cx.config.disk_margin_bytes;
+        let needed_bytes =
+            cx.config.disk_margin_bytes.saturating_add(self.disk_bytes() + self.reserve_bytes(cx));
         self.capacity_bytes.is_some_and(|it| it < needed_bytes)
             && self.volume_room_bytes(cx).is_some_and(|it| it < past_bytes)
             && cx.config.peers().any(has_room)
