@@ -93,7 +93,13 @@ impl Host for Server {
     fn sync_without<'a>(&'a self, sites: &'a [String]) -> BoxFuture<'a, Result<Absence, Problem>> {
         Box::pin(async move {
             let (found, node) = (absence::seek(&self.0, sites).await?, self.0.clone());
-            of(&self.0).read(move |layout| absence::describe(&node, &found, layout)).await
+            match found.unseen.is_empty() {
+                true => absence::describe(&node, &found, &Layout::new()),
+                // There may be millions.
+                false => {
+                    of(&self.0).with_copy(move |layout| absence::describe(&node, &found, layout)).await?
+                }
+            }
         })
     }
 

@@ -97,7 +97,7 @@ pub struct Config {
     pub merge_after_batches: u64,
     /// The trailing copy works through a long cut in steps of this many edits.
     pub cut_step_edits: u64,
-    /// Memory for deposits. No more are taken beyond it. A patch has them all, and must fit into one message.
+    /// Room for deposits, which is nearly all on disk. No more are taken beyond it.
     pub deposit_bytes: usize,
     /// The most edits in one release of deposits. A copy with more than this waiting goes on depositing until they are out.
     pub release_edits: usize,

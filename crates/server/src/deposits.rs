@@ -5,6 +5,7 @@
 //! Any server may make that. See journal/bugs/saving-unseen.md.
 //!
 //! From level 8 the ledger **merges** a connection's deposits that rest on the same things, and [packs](crate::packed) their edits.
+//! A checkpoint moves those to [files](crate::safe).
 
 use std::collections::btree_map::Entry as Slot;
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,12 +14,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use loft_layout::Edit;
+use loft_store::Handle;
 use loft_wire::{Last, Position, StreamId, Vector};
 use serde::{Deserialize, Serialize};
 
 use crate::CopyId;
 use crate::item::{ENTRY_BYTES, Entry};
-use crate::packed::{ByTime, PACK_BYTES, Packed, time_of};
+use crate::packed::{ByTime, Filed, PACK_BYTES, Packed, Parcel, time_of};
 use crate::sequels::Sequels;
 
 /// So many deposits are merged at a time, once the first is no larger than the rest. An edit is then packed only a few times.
@@ -55,7 +57,7 @@ pub struct Deposit {
     pub(crate) after: Vector,
     /// The deposits that must be released first.
     pub(crate) follows: Vec<Slip>,
-    /// The edits, in causal order. A merged one has only each writer's last here.
+    /// The edits, in causal order. A packed one has only each writer's last here, and a filed one none.
     pub edits: Vec<Entry>,
     /// Only a ledger has these, and [stores](Deposits::packs) them apart.
     #[serde(skip)]
@@ -67,7 +69,14 @@ pub struct Deposit {
 pub(crate) struct Merged {
     first_seq: u64,
     /// Each with the number of its batch.
-    edits: Packed,
+    edits: Stowed,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Stowed {
+    Packed(Packed),
+    /// With each writer's last. The file may have edits from before the first batch too, and its count is then a guess.
+    Filed(Filed, BTreeMap<u64, Last>),
 }
 
 impl Custody {
@@ -80,10 +89,23 @@ impl Custody {
 }
 
 impl Deposit {
+    /// With what is in a file.
     pub(crate) fn size_bytes(&self) -> usize {
-        let entries = 1 + self.after.iter().len() / 2 + self.follows.len() + self.edits.len();
-        let packed_bytes = self.merged.as_ref().map_or(0, |it| it.edits.bytes.len());
-        ENTRY_BYTES * entries + self.listed_bytes() + packed_bytes
+        let (lasts, stowed_bytes) = match self.stowed() {
+            Some(Stowed::Packed(it)) => (0, it.bytes.len()),
+            Some(Stowed::Filed(it, lasts)) => (lasts.len(), it.size_bytes),
+            None => (0, 0),
+        };
+        let entries = 1 + self.after.iter().len() / 2 + self.follows.len() + self.edits.len() + lasts;
+        ENTRY_BYTES * entries + self.listed_bytes() + stowed_bytes
+    }
+
+    fn stowed(&self) -> Option<&Stowed> {
+        self.merged.as_ref().map(|it| &it.edits)
+    }
+
+    fn filed(&self) -> Option<&Filed> {
+        if let Stowed::Filed(filed, _) = self.stowed()? { Some(filed) } else { None }
     }
 
     fn listed_bytes(&self) -> usize {
@@ -92,17 +114,28 @@ impl Deposit {
 
     /// The size of its edits, unpacked.
     pub(crate) fn plain_bytes(&self) -> usize {
-        self.merged.as_ref().map_or_else(|| self.listed_bytes(), |it| it.edits.plain_bytes as usize)
+        match self.stowed() {
+            Some(Stowed::Packed(it)) => it.plain_bytes as usize,
+            Some(Stowed::Filed(it, _)) => it.plain_bytes,
+            None => self.listed_bytes(),
+        }
     }
 
     /// How many edits it has.
     pub(crate) fn count(&self) -> usize {
-        self.merged.as_ref().map_or(self.edits.len(), |it| it.edits.count as usize)
+        match self.stowed() {
+            Some(Stowed::Packed(it)) => it.count as usize,
+            Some(Stowed::Filed(it, _)) => it.count,
+            None => self.edits.len(),
+        }
     }
 
     fn earliest_us(&self) -> Option<u64> {
-        let packed_us = self.merged.as_ref().map(|it| it.edits.earliest_us);
-        packed_us.or_else(|| self.edits.first().map(|it| time_of(&it.bytes)))
+        match self.stowed() {
+            Some(Stowed::Packed(it)) => Some(it.earliest_us),
+            Some(Stowed::Filed(it, _)) => Some(it.earliest_us),
+            None => self.edits.first().map(|it| time_of(&it.bytes)),
+        }
     }
 
     /// The first batch that it stands for, given its own.
@@ -110,12 +143,23 @@ impl Deposit {
         self.merged.as_ref().map_or(seq, |it| it.first_seq)
     }
 
-    /// Its edits, each with the number of its batch, given its own.
+    /// Its edits, each with the number of its batch, given its own. It must not be filed.
     fn numbered(&self, seq: u64) -> Vec<(u64, Bytes)> {
-        match &self.merged {
-            Some(merged) => merged.edits.open().unwrap_or_default(),
-            None => self.edits.iter().map(|it| (seq, it.bytes.clone())).collect(),
+        match self.stowed() {
+            Some(Stowed::Packed(packed)) => packed.open().unwrap_or_default(),
+            _ => self.edits.iter().map(|it| (seq, it.bytes.clone())).collect(),
         }
+    }
+
+    /// The part that comes after one of its batches, given its own.
+    fn after_batch(&self, seq: u64, upto: u64) -> Arc<Self> {
+        let mut rest = self.clone();
+        let Some(Merged { first_seq, edits: Stowed::Filed(filed, _) }) = &mut rest.merged else {
+            return self.with_edits(self.numbered(seq).into_iter().filter(|(seq, _)| *seq > upto).collect());
+        };
+        filed.count = (filed.count as u64).saturating_mul(seq - upto).div_ceil(seq - *first_seq + 1) as usize;
+        *first_seq = upto + 1;
+        Arc::new(rest)
     }
 
     /// A merged one that rests on what this does.
@@ -128,7 +172,7 @@ impl Deposit {
         let entry =
             |(writer, (seq, bytes)): (_, (_, Bytes))| Entry { writer, seq, bytes: bytes.to_vec().into() };
         let first_seq = numbered.first().map_or(0, |it| it.0);
-        let merged = Some(Merged { first_seq, edits: Packed::of(numbered) });
+        let merged = Some(Merged { first_seq, edits: Stowed::Packed(Packed::of(numbered)) });
         Arc::new(Self { edits: lasts.into_iter().map(entry).collect(), merged, ..self.clone() })
     }
 
@@ -142,31 +186,34 @@ impl Deposit {
 
     /// Each of its writers' last edit.
     pub(crate) fn lasts(&self) -> impl Iterator<Item = (u64, Last)> {
-        let lasts = BTreeMap::from_iter(self.edits.iter().map(|edit| (edit.writer, edit)));
+        let lasts = BTreeMap::from_iter(self.edits.iter().map(|edit| (edit.writer, edit))).into_iter();
+        let filed = if let Some(Stowed::Filed(_, lasts)) = self.stowed() { Some(lasts) } else { None };
         lasts
-            .into_iter()
             .map(|(writer, edit)| (writer, Last::of(edit.seq, time_of(&edit.bytes), &edit.bytes)))
+            .chain(filed.into_iter().flatten().map(|(&writer, &last)| (writer, last)))
+    }
+
+    fn has_edit_by(&self, writer: u64) -> bool {
+        self.edits.iter().any(|edit| edit.writer == writer)
+            || matches!(self.stowed(), Some(Stowed::Filed(_, lasts)) if lasts.contains_key(&writer))
     }
 }
 
 /// The edits of some deposits, each once, and after all of them that its author had seen.
-pub fn edits_in_order<'a>(
-    deposits: impl IntoIterator<Item = &'a Arc<Deposit>>,
-) -> impl Iterator<Item = Bytes> {
-    let mut edits = by_time(deposits);
-    std::iter::from_fn(move || edits.pop_if(|_| true).map(|(_, edit)| edit))
-}
-
 pub(crate) fn by_time<'a>(deposits: impl IntoIterator<Item = &'a Arc<Deposit>>) -> ByTime {
     let mut edits = ByTime::default();
     for deposit in deposits {
-        match &deposit.merged {
-            Some(merged) => edits.add_packed(merged.edits.clone()),
+        match deposit.merged.clone() {
+            Some(Merged { edits: Stowed::Packed(packed), .. }) => edits.add_packed(packed),
+            Some(Merged { edits: Stowed::Filed(filed, _), first_seq }) => edits.add_filed(filed, first_seq),
             None => deposit.edits.iter().for_each(|it| edits.add(it.bytes.clone())),
         }
     }
     edits
 }
+
+/// Deposits that follow each other in a queue, and are filed as one.
+type Run = Vec<(Position, Arc<Deposit>)>;
 
 type Key = (Account, StreamId);
 
@@ -243,7 +290,7 @@ impl Deposits {
     }
 
     pub fn has_edit_by(&self, writer: u64) -> bool {
-        self.queues().flatten().flat_map(|(_, it)| &it.edits).any(|edit| edit.writer == writer)
+        self.queues().flatten().any(|(_, it)| it.has_edit_by(writer))
     }
 
     /// The time of the earliest edit.
@@ -270,20 +317,89 @@ impl Deposits {
         }
     }
 
-    /// Becomes those of the union of two sets of batches. One that a set has and does not list is released.
+    /// Becomes those of the union of two sets of batches. One that a set has and does not list is released. Of the other's it
+    /// takes only what lies beyond its own batches, so it needs no more of their [files](Self::files_beyond).
     pub fn merge(&mut self, own_batches: &Vector, other: &Self, other_batches: &Vector) {
-        let own = std::mem::take(self);
-        let sides = [(&own, own_batches), (other, other_batches)];
-        for &key @ (_, stream) in BTreeSet::from_iter(own.queues.keys().chain(other.queues.keys())) {
-            let is_behind = usize::from(own_batches.get(stream) < other_batches.get(stream));
-            let ((ahead, _), (behind, behind_batches)) = (sides[is_behind], sides[1 - is_behind]);
-            for (&seq, deposit) in ahead.queues.get(&key).into_iter().flatten() {
-                self.insert(Position { stream, seq }, deposit.clone());
+        for key @ (_, stream) in BTreeSet::from_iter(self.queues.keys().chain(other.queues.keys()).copied()) {
+            let own_seq = own_batches.get(stream);
+            for (&seq, it) in other.queues.get(&key).into_iter().flat_map(|queue| queue.range(own_seq + 1..))
+            {
+                let is_new = it.first_seq(seq) > own_seq;
+                self.insert(
+                    Position { stream, seq },
+                    if is_new { it.clone() } else { it.after_batch(seq, own_seq) },
+                );
             }
-            let first = behind.queues.get(&key).and_then(BTreeMap::first_key_value);
+            let first = other.queues.get(&key).and_then(BTreeMap::first_key_value);
             let released = first.map(|(&seq, it)| it.first_seq(seq).saturating_sub(1));
-            self.release(key, released.unwrap_or(behind_batches.get(stream)));
+            self.release(key, released.unwrap_or(other_batches.get(stream)));
         }
+    }
+
+    /// The files that have the edits of those that are not among some batches.
+    pub fn files_beyond(&self, batches: &Vector) -> BTreeSet<String> {
+        let beyond = self.queues().flatten().filter(|(at, _)| at.seq > batches.get(at.stream));
+        let files = BTreeSet::from_iter(beyond.filter_map(|(_, it)| Some(&it.filed()?.file)));
+        files.into_iter().cloned().collect()
+    }
+
+    /// The size of the edits that are in files.
+    pub fn filed_bytes(&self) -> usize {
+        self.queues().flatten().filter_map(|(_, it)| Some(it.filed()?.size_bytes)).sum()
+    }
+
+    /// Moves all edits to files of about some size, if they would fill one.
+    pub fn file(
+        &mut self,
+        folder: &Handle,
+        prefix: &str,
+        file_bytes: usize,
+    ) -> Result<(), loft_store::Error> {
+        let runs = self.unfiled_runs(file_bytes / 2);
+        if runs.iter().flatten().map(|(_, it)| it.size_bytes()).sum::<usize>() < file_bytes {
+            return Ok(());
+        }
+        let mut runs = runs.into_iter().peekable();
+        while runs.peek().is_some() {
+            let (mut parcel, mut taken) = (Parcel::default(), Vec::new());
+            while let Some(run) = runs.next_if(|_| parcel.size_bytes <= file_bytes) {
+                let pack = |(at, it): &(Position, Arc<Deposit>)| match it.stowed() {
+                    Some(Stowed::Packed(packed)) => packed.clone(),
+                    _ => Packed::of(it.numbered(at.seq)),
+                };
+                parcel.push(run.iter().map(pack).collect());
+                taken.push(run);
+            }
+            for (run, filed) in taken.iter().zip(parcel.write(folder, prefix)?) {
+                let ((first_at, first), (at, _)) = (&run[0], &run[run.len() - 1]);
+                let (first_seq, lasts) =
+                    (first.first_seq(first_at.seq), run.iter().flat_map(|it| it.1.lasts()));
+                let merged = Some(Merged { first_seq, edits: Stowed::Filed(filed, lasts.collect()) });
+                self.remove((first.account, at.stream), first_seq..=at.seq);
+                self.insert(*at, Arc::new(Deposit { edits: Vec::new(), merged, ..Deposit::clone(first) }));
+            }
+        }
+        Ok(())
+    }
+
+    /// A run ends once its edits take so much, unpacked.
+    fn unfiled_runs(&self, most_bytes: usize) -> Vec<Run> {
+        let mut runs = Vec::new();
+        for queue in self.queues() {
+            let mut queue = queue.map(|(at, it)| (at, it.clone())).peekable();
+            while let Some((at, first)) = queue.find(|(_, it)| it.filed().is_none() && it.count() > 0) {
+                let (mut size_bytes, mut run) = (first.plain_bytes(), vec![(at, first.clone())]);
+                let goes_on = |(at, it): &(Position, Arc<Deposit>)| {
+                    it.filed().is_none() && it.count() > 0 && first.is_continued_by(*at, it)
+                };
+                while let Some(next) = queue.next_if(|it| size_bytes < most_bytes && goes_on(it)) {
+                    size_bytes += next.1.plain_bytes();
+                    run.push(next);
+                }
+                runs.push(run);
+            }
+        }
+        runs
     }
 
     fn insert(&mut self, at: Position, deposit: Arc<Deposit>) {
@@ -312,7 +428,8 @@ impl Deposits {
         let last = Vec::from_iter(self.queues.get(&key)?.iter().rev().take(count));
         let (&(&first_seq, first), later) = last.split_last().filter(|_| last.len() == count)?;
         let (seq, later_bytes) = (*later[0].0, later.iter().map(|it| it.1.plain_bytes()).sum::<usize>());
-        let is_due = (has_ended || first.plain_bytes() <= later_bytes)
+        let is_due = last.iter().all(|it| it.1.filed().is_none())
+            && (has_ended || first.plain_bytes() <= later_bytes)
             && (1..=PACK_BYTES.saturating_sub(later_bytes)).contains(&first.plain_bytes())
             && later.iter().all(|&(&seq, it)| first.is_continued_by(Position { stream, seq }, it));
         let parts = is_due.then(|| self.remove(key, first_seq..=seq))?;
@@ -327,8 +444,7 @@ impl Deposits {
         let first = self.queues.get(&key).and_then(BTreeMap::first_key_value);
         let Some((&seq, _)) = first.filter(|&(&seq, it)| it.first_seq(seq) <= upto) else { return };
         for (_, deposit) in self.remove(key, seq..=seq) {
-            let left = deposit.numbered(seq).into_iter().filter(|(seq, _)| *seq > upto).collect();
-            self.insert(Position { stream, seq }, deposit.with_edits(left));
+            self.insert(Position { stream, seq }, deposit.after_batch(seq, upto));
         }
     }
 }
@@ -337,7 +453,7 @@ impl Deposits {
 mod tests {
     use super::*;
     use crate::ledger::Ledger;
-    use crate::packed::tests::edit;
+    use crate::packed::tests::{edit, folder};
     use crate::stored::{decode, encode};
 
     const STREAM: StreamId = StreamId { server: 1, run: 2 };
@@ -370,7 +486,8 @@ mod tests {
     }
 
     fn account_of(all: &Deposits) -> impl PartialEq + std::fmt::Debug + use<> {
-        let edits = Vec::from_iter(edits_in_order(all.queues().flatten().map(|it| it.1)));
+        let mut edits = by_time(all.queues().flatten().map(|it| it.1));
+        let edits = Vec::from_iter(std::iter::from_fn(|| edits.pop_if(|_| true)));
         let slips = Vec::from_iter((1..=200).filter(|&seq| all.has(&((2, seq % 2), at(seq)))));
         let lasts = Vec::from_iter(all.queues().flat_map(|mut queue| queue.next_back().unwrap().1.lasts()));
         let firsts = (0..200).find(|&seq| all.has_any_in(&Vector::from_iter([at(seq)])));
@@ -390,6 +507,38 @@ mod tests {
             assert_eq!(account_of(&merged), account_of(&single));
         }
         assert!(after(200, 0, true).size_bytes() * 5 < after(200, 0, false).size_bytes());
+    }
+
+    #[test]
+    fn filed_deposits_are_released_and_patched_as_single_ones_are_and_need_only_the_files_beyond() {
+        let (_dir, store) = folder();
+        let filed = |(batches, released): (u64, u64)| {
+            let mut all = after(batches * 2 / 3, 0, true);
+            all.file(store.handle(), &format!("{batches}-"), 40).unwrap();
+            (batches * 2 / 3 + 1..=batches).for_each(|seq| all.apply(at(seq), &deposit(seq), true));
+            all.release(((2, 0), STREAM), released.min(batches));
+            decode::<Ledger>(&encode(&Ledger { deposits: all, ..Ledger::default() })).unwrap().deposits
+        };
+        let account_of = |all: &Deposits| {
+            let mut edits = by_time(all.queues().flatten().map(|it| it.1));
+            let edits =
+                Vec::from_iter(std::iter::from_fn(|| edits.read_if(store.handle(), |_| true).unwrap()));
+            let slips = Vec::from_iter((1..=200).filter(|&seq| all.has(&((2, seq % 2), at(seq)))));
+            (edits, slips, Vec::from_iter(all.queues().flat_map(|mut it| it.next_back().unwrap().1.lasts())))
+        };
+        let cases = [(0, 0), (30, 30), (90, 14), (91, 50), (200, 0), (200, 120)].map(|it| (it, filed(it)));
+        assert!(cases[4].1.files_beyond(&Vector::default()).len() > 1);
+        for ((batches, released), own) in &cases {
+            for ((others, other_released), other) in &cases {
+                let [base, their] = [*batches, *others].map(|seq| Vector::from_iter([at(seq)]));
+                let mut merged = own.clone();
+                merged.merge(&base, other, &their);
+                let single = after(*batches.max(others), *released.max(other_released), false);
+                assert_eq!(account_of(&merged), account_of(&single));
+                let had = &own.files_beyond(&Vector::default()) | &other.files_beyond(&base);
+                assert!(merged.files_beyond(&Vector::default()).is_subset(&had));
+            }
+        }
     }
 
     #[test]

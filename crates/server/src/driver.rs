@@ -89,6 +89,10 @@ pub enum Notice {
     Checkpointed,
     /// A segment of the log that settlement holds up has been packed.
     PackedLog,
+    /// It has moved the edits of deposits from memory to files.
+    FiledDeposits,
+    /// It has copied such a file for a patch.
+    CopiedDeposits,
     /// The last checkpoint or the log could not be read, for this reason, so the next is written without a scrub.
     Unscrubbed(String),
     /// The log was trimmed.
@@ -200,6 +204,8 @@ impl fmt::Display for Notice {
                 write!(f, "cannot check the layout against the data folder: {cause}")
             }
             Notice::Checkpointed => write!(f, "wrote a checkpoint"),
+            Notice::FiledDeposits => write!(f, "moved unseen edits to files"),
+            Notice::CopiedDeposits => write!(f, "copied a file of unseen edits from a peer"),
             Notice::PackedLog => write!(f, "packed a segment of the log, which settlement holds up"),
             Notice::Trimmed { forced: false } => write!(f, "trimmed the log"),
             Notice::Trimmed { forced: true } => write!(f, "trimmed the log early, for the disk budget"),

@@ -71,7 +71,7 @@ impl Gaps {
         cx.linked().filter_map(debt).map(|debt| cx.since(debt.since_us)).max() >= Some(cx.far_gap_us())
     }
 
-    pub fn poll(&mut self, cx: &mut Context) {
+    pub fn poll(&mut self, cx: &mut Context, has_waiting_patch: bool) {
         let overdue = self.overdue(cx);
         if overdue.is_empty() || cx.is_backlogged() {
             return;
@@ -103,6 +103,7 @@ impl Gaps {
         needed.retain(|&peer| !(are_logs_read && another_log_will_do(cx, peer, most_batches)));
         if !cx.awaits(Purpose::Patch)
             && !cx.is_patch_arriving()
+            && !has_waiting_patch
             && let Choice::Peer(peer) = cx.choose(Purpose::Patch, &needed)
         {
             let ticket = cx.open(Purpose::Patch, peer);

@@ -8,17 +8,15 @@
 //! replaced while they were cut off take each other for their site, and all in their reach may know no better. So a quest first
 //! waits for a ruling that was made after it began, which follows every change of servers.
 
-use std::sync::Arc;
-
 use loft_wire::{Level, Vector};
 
 use crate::context::Context;
 use crate::copies::{Inquiry, Panel, has_due_deposit_in};
-use crate::deposits::Deposit;
 use crate::fetch::Purpose;
 use crate::forks::{Asked, Round, Sources};
 use crate::item::BySource;
 use crate::register::Change;
+use crate::safe::{Safe, Unseen};
 use crate::settlement::Settlement;
 use crate::spool::Spool;
 use crate::workers::{InterimTask, STRIDES_IN_A_STEP, Standing, TrailingTask};
@@ -65,7 +63,7 @@ pub struct Found {
     /// It covers all that the other sites had saved and could show.
     pub vector: Vector,
     /// The deposits that they could not.
-    pub unseen: Vec<Arc<Deposit>>,
+    pub unseen: Unseen,
     /// For each absent site, its name and a date since when its edits may be lacking.
     pub since_us: Vec<(String, u64)>,
 }
@@ -94,7 +92,13 @@ impl Quest {
     }
 
     /// What it has found, once the trailing copy has the verdicts on that. `date_us` is the server's.
-    pub(crate) fn pursue(&mut self, cx: &Context, settlement: &Settlement, date_us: u64) -> Option<Found> {
+    pub(crate) fn pursue(
+        &mut self,
+        cx: &Context,
+        settlement: &Settlement,
+        safe: &Safe,
+        date_us: u64,
+    ) -> Option<Found> {
         let ledger = cx.replica.ledger();
         loop {
             self.stage = match &mut self.stage {
@@ -119,7 +123,7 @@ impl Quest {
                         |&site: &usize| (cx.config.roster.sites[site].clone(), since_us(cx, site, date_us));
                     Stage::Judging(Found {
                         vector: ledger.vector.clone(),
-                        unseen: ledger.deposits.queues().flatten().map(|(_, it)| it.clone()).collect(),
+                        unseen: safe.lend(&ledger.deposits),
                         since_us: self.sites.iter().map(since).collect(),
                     })
                 }

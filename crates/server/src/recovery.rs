@@ -20,6 +20,7 @@ use crate::message::Standing;
 use crate::peers::Peer;
 use crate::replica::{Merged, Replica};
 use crate::runs::{RUNS_BLOB, Runs};
+use crate::safe::Safe;
 use crate::shelf::Shelf;
 use crate::stored::{self, Checkpoint, LIVE_BLOB, Logged, TRAILING_BLOB, TrailingCheckpoint};
 use crate::workers::{
@@ -144,6 +145,7 @@ pub fn start(
     }
     let progress = settler.progress();
     let was_damaged = folder.read_blob(DAMAGE_BLOB)?.is_some();
+    let safe = Safe::new(folder.clone(), cx.replica.visible());
     let machines = [
         Machine::Log(Box::new(Log::new(store, cx.config.segment_bytes))),
         Machine::Archive(Archive { folder: folder.clone() }),
@@ -155,7 +157,7 @@ pub fn start(
         Machine::Pack,
         Machine::Files(None),
     ];
-    let mut server = Server::new(cx, shelf, replay.feed, progress, replay.consensus, runs, disk);
+    let mut server = Server::new(cx, (shelf, safe), replay.feed, progress, replay.consensus, runs, disk);
     server.damage = was_damaged.then(Default::default);
     first_snapshot.into_iter().for_each(|(ledger, layout)| server.offer_checkpoint(&ledger, layout));
     Ok((server, machines.map(Worker::new)))

@@ -105,6 +105,12 @@ impl Replica {
         &self.merged
     }
 
+    /// Takes the deposits of an earlier ledger of its own, whose edits have been moved to files.
+    pub fn take_filed(&mut self, earlier: &Ledger) {
+        let own = std::mem::replace(&mut self.ledger.deposits, earlier.deposits.clone());
+        self.ledger.deposits.merge(&earlier.vector, &own, &self.ledger.vector);
+    }
+
     pub fn missing(&self) -> &Holes {
         &self.missing
     }

@@ -11,13 +11,14 @@ use std::sync::Arc;
 
 use loft_settlement::Retention;
 use loft_store::Position;
-use loft_wire::Vector;
+use loft_wire::{Level, Vector};
 
 use crate::Notice;
 use crate::config::planted;
 use crate::context::Context;
 use crate::item::{BySource, Item};
 use crate::packing::Packing;
+use crate::safe::FILES_IN_A_WINDOW;
 use crate::stored::Checkpoint;
 use crate::workers::{ArchiveTask, Blobs, Candidate, ScrubTask};
 
@@ -157,6 +158,7 @@ impl Shelf {
         self.log_bytes() - self.packing.spared_bytes(0)
             + self.blobs.checkpoint_bytes
             + self.blobs.volume_bytes
+            + self.blobs.deposit_bytes
     }
 
     /// What a cut may keep: the least that any serving server has room for.
@@ -241,7 +243,7 @@ impl Shelf {
         let is_needed = self.is_over_budget(cx)
             && self.first_boundary_past(&self.live).is_some_and(|next| settled.covers(&next.before));
         let is_stale = cx.is_member() && cx.since(self.checkpointed_us) >= cx.config.scrub_interval_us;
-        let wanted = matches!(self.saving, Saving::Idle)
+        let wanted = !self.is_saving()
             && (is_needed
                 || is_stale
                 || self.is_outdated
@@ -268,6 +270,10 @@ impl Shelf {
         !checkpoint.covers(now) && replayed_bytes > cx.config.checkpoint_bytes / REPLAYED_SHARE
     }
 
+    pub fn is_saving(&self) -> bool {
+        !matches!(self.saving, Saving::Idle)
+    }
+
     pub fn outdate(&mut self) {
         self.is_outdated = true;
     }
@@ -291,7 +297,11 @@ impl Shelf {
     }
 
     pub fn scrubbed(&mut self, cx: &mut Context, checkpoint: Arc<Checkpoint>) {
-        cx.work(ArchiveTask::Save(checkpoint));
+        let may_file = checkpoint.ledger.rulings.register.level() >= Some(Level::MERGED_DEPOSITS);
+        cx.work(ArchiveTask::Save(
+            checkpoint,
+            may_file.then(|| cx.config.window_bytes.div_ceil(FILES_IN_A_WINDOW)),
+        ));
         self.saving = Saving::Writing;
     }
 
@@ -443,7 +453,8 @@ impl Shelf {
 
     fn is_over_budget_from(&self, cx: &Context, start: &Mark) -> bool {
         let log_bytes = self.written_bytes - start.written_bytes;
-        log_bytes + self.blobs.volume_bytes + self.reserve_bytes(cx) > self.budget_bytes(cx)
+        log_bytes + self.blobs.volume_bytes + self.blobs.deposit_bytes + self.reserve_bytes(cx)
+            > self.budget_bytes(cx)
     }
 }
 

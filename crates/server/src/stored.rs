@@ -45,7 +45,7 @@ pub(crate) enum Logged {
 }
 
 /// The live layout at exactly its ledger's vector.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Checkpoint {
     pub ledger: Ledger,
     pub layout: Bytes,

@@ -180,6 +180,8 @@ fn path(notice: &Notice) -> Option<&'static str> {
         Notice::CopiedFile(FileKind::History, _) => "copied history from a peer",
         Notice::Unscrubbed(_) => "could not read its disk for a scrub",
         Notice::Checkpointed => "wrote a checkpoint",
+        Notice::FiledDeposits => "filed deposits",
+        Notice::CopiedDeposits => "copied deposits from a peer",
         Notice::PackedLog => "packed the log",
         Notice::Trimmed { forced: false } => "trimmed the log",
         Notice::Trimmed { forced: true } => "trimmed the log early for the disk budget",

@@ -7,9 +7,9 @@ use std::time::Duration;
 use axum::http::StatusCode;
 use loft_api::{Goal, Problem};
 use loft_exchange::{Absence, Unseen};
-use loft_layout::{Edit, Id, Layout, Op};
+use loft_layout::{Id, Layout, Op};
 use loft_release::utc;
-use loft_server::{Found, Indispensable, Interim, edits_in_order};
+use loft_server::{Found, Indispensable, Interim};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
@@ -61,12 +61,11 @@ pub(super) async fn interim(node: &Node) -> Result<Interim, Problem> {
 pub(crate) async fn layout_without(node: &Arc<Node>, sites: &[String]) -> Result<(Layout, Absence), Problem> {
     let (found, node) = (seek(node, sites).await?, node.clone());
     let Interim { forecast, .. } = interim(&node).await?;
-    Ok(aside::light(move || {
+    aside::light(move || {
         let layout = forecast.into_state();
-        let absence = describe(&node, &found, &layout);
-        (layout, absence)
+        describe(&node, &found, &layout).map(|absence| (layout, absence))
     })
-    .await)
+    .await
 }
 
 /// What a copy needs to show the same. After a fork it may lack a side until the audit, so that is waited for.
@@ -76,18 +75,23 @@ pub(crate) async fn goal_without(node: &Arc<Node>, sites: &[String]) -> Result<(
     let turn = releases::layout_turn(node).await;
     let (Interim { forecast, vector }, node) = (interim(node).await?, node.clone());
     let vector = inspect(&node, move |server| server.compact(&vector)).await?;
-    Ok(aside::light(move || {
+    aside::light(move || {
         let _turn = turn;
-        ((vector, forecast.corrections().collect()), describe(&node, &found, forecast.layout()))
+        Ok(((vector, forecast.corrections().collect()), describe(&node, &found, forecast.layout())?))
     })
-    .await)
+    .await
 }
 
 /// What a layout lacks that has all that was found.
-pub(crate) fn describe(node: &Node, found: &Found, layout: &Layout) -> Absence {
-    let edits = edits_in_order(&found.unseen).filter_map(|it| Edit::decode(&it).ok());
+pub(crate) fn describe(node: &Node, found: &Found, layout: &Layout) -> Result<Absence, Problem> {
     let (mut made, mut by_user) = (BTreeMap::new(), BTreeMap::<String, (usize, BTreeSet<Id>)>::new());
-    for edit in edits.filter(|edit| edit.seq > layout.last_seq(edit.writer)) {
+    for edit in found.unseen.edits() {
+        let edit = edit.map_err(|error| {
+            Problem::unavailable(format!("the server cannot read the unseen edits: {error}"))
+        })?;
+        if edit.seq <= layout.last_seq(edit.writer) {
+            continue;
+        }
         let (count, shapes) = by_user.entry(node.gate.name_of_writer(edit.writer.get())).or_default();
         *count += 1;
         for (id, op) in edit.parts() {
@@ -115,9 +119,9 @@ pub(crate) fn describe(node: &Node, found: &Found, layout: &Layout) -> Absence {
         }));
         Unseen { user, edits, more: ids.len() - shapes.len(), shapes }
     };
-    Absence {
+    Ok(Absence {
         without: found.since_us.iter().map(|(site, _)| site.clone()).collect(),
         since: found.since_us.iter().map(|(site, since_us)| (site.clone(), utc(*since_us))).collect(),
         unseen: by_user.into_iter().map(unseen).collect(),
-    }
+    })
 }

@@ -21,11 +21,11 @@ use loft_api::{Call, IMPORTS_KEY, Problem};
 use loft_cluster::ClusterFile;
 use loft_directory::Directory;
 use loft_history::{History, Limits};
-use loft_layout::{Edit, Layout, Ruling};
+use loft_layout::{Layout, Ruling};
 use loft_record::{Continued, Forecast, Record};
 use loft_release::backup::{Backup, Manifest, Writer};
 use loft_release::{AREA, Digest, Vault, utc};
-use loft_server::{Calendar, Forecaster, Interim, Lane, Seed, Server, Stacks, Worker, edits_in_order};
+use loft_server::{Calendar, Forecaster, Interim, Lane, Seed, Server, Stacks, Worker};
 use loft_settlement::Library;
 use loft_store::{Folder, Store};
 use loft_wire::Vector;
@@ -85,9 +85,9 @@ async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Respons
     let unsettled_us = last_record.changes().last_cut_us() + 1;
     // Read before the layout, they have every saved edit that it lacks.
     let deposits = match &found {
-        Some(found) => found.unseen.clone(),
-        None if settled.is_some() => Vec::new(),
-        None => inspect(&node, Server::deposits).await?,
+        Some(found) => Some(found.unseen.clone()),
+        None if settled.is_some() => None,
+        None => Some(inspect(&node, Server::deposits).await?),
     };
     let (mut layout, reached, past) = match settled {
         Some((mut layout, reached, record)) => {
@@ -107,7 +107,7 @@ async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Respons
             (live.with_copy(std::mem::take).await?, inspect(&node, Server::extent).await?.0, past)
         }
     };
-    let absence = found.map(|found| absence::describe(&node, &found, &layout));
+    let absence = found.map(|found| absence::describe(&node, &found, &layout)).transpose()?;
     let past = match reads_back(&node, last_record, stacks.clone(), is_synced).await? {
         true => past,
         false => Recorded::Damaged,
@@ -169,8 +169,7 @@ async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Respons
             }
             past => past,
         };
-        let unseen = edits_in_order(&deposits).map(|it| Edit::decode(&it));
-        let unseen = unseen.collect::<Result<Vec<_>, _>>().map_err(io::Error::other)?;
+        let unseen = deposits.iter().flat_map(|it| it.edits()).collect::<Result<Vec<_>, _>>()?;
         let unseen = super::unseen::keep(&mut layout, unseen, unsettled_us).map_err(io::Error::other)?;
         layout.solve();
         let verdicts = layout.judge(&[]).expect("no verdict is in flight");

@@ -137,8 +137,8 @@ async fn absence_of(node: &Arc<Node>, found: Option<Found>, contents: &Contents)
         |node: Arc<Node>, found| move |layout: &mut Layout| absence::describe(&node, &found, layout);
     match found {
         None => Ok(Absence::default()),
-        Some(found) if found.unseen.is_empty() => Ok(absence::describe(node, &found, &Layout::new())),
-        Some(found) => with_stored(node, contents.state, describe(node.clone(), found)).await,
+        Some(found) if found.unseen.is_empty() => absence::describe(node, &found, &Layout::new()),
+        Some(found) => with_stored(node, contents.state, describe(node.clone(), found)).await?,
     }
 }
 

@@ -252,6 +252,10 @@ impl Copies {
         }
     }
 
+    pub fn deposits_read(&mut self, file: &str, contents: Option<Vec<u8>>) -> Result<(), String> {
+        self.releaser.read(file, contents)
+    }
+
     /// Notes that a majority of the site may lack some of what is visible. No copy is welcomed until it has that.
     pub fn note_shown_ahead(&mut self, cx: &Context) {
         self.duties.shown_ahead = Some(cx.replica.ledger().compact(cx.replica.visible()));

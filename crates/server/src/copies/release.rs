@@ -22,6 +22,7 @@ use crate::deposits::{Custody, Deposit, Slip, by_time};
 use crate::item::{Batch, ENTRY_BYTES};
 use crate::packed::ByTime;
 use crate::sequels::Sequels;
+use crate::workers::ArchiveTask;
 
 /// Nothing is added to a release of this size.
 const RELEASE_BYTES: usize = 256 << 10;
@@ -49,6 +50,8 @@ pub(super) struct Releaser {
     /// The deposits in hand, and those of their edits that are in no batch yet.
     slips: Vec<Slip>,
     edits: ByTime,
+    /// Whether a file of those is being read.
+    is_reading: bool,
 }
 
 impl Releaser {
@@ -69,9 +72,23 @@ impl Releaser {
             self.take_due(cx);
             self.take_sequels(cx);
         }
-        if !self.is_idle() {
-            self.release_some(cx, intake);
+        let is_idle = self.is_idle();
+        match self.edits.wanted() {
+            Some(_) if std::mem::replace(&mut self.is_reading, true) => {}
+            Some(file) => cx.work(ArchiveTask::ReadDeposits(None, file.into())),
+            None if is_idle => {}
+            None => self.release_some(cx, intake),
         }
+    }
+
+    /// Takes a file. If that has gone, another server has released its deposits.
+    pub fn read(&mut self, file: &str, contents: Option<Vec<u8>>) -> Result<(), String> {
+        self.is_reading = false;
+        match contents {
+            Some(contents) => self.edits.supply(file, &contents)?,
+            None => (self.slips, self.edits) = Default::default(),
+        }
+        Ok(())
     }
 
     /// Takes a batch that has become visible. Of two keepers, the first in the roster stays.

@@ -60,6 +60,8 @@ pub(crate) enum Purpose {
     Forecast,
     /// For an [interim](crate::interim).
     Interim,
+    /// The [files](crate::safe) that a patch names.
+    Deposits,
 }
 
 /// What is asked for.

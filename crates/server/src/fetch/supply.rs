@@ -78,6 +78,7 @@ impl Supply {
             }
             Want::File(name) => match reader.ticket.purpose {
                 Purpose::File(kind) => cx.work(FileTask::Read(kind, reader, name)),
+                Purpose::Deposits => cx.work(ArchiveTask::ReadDeposits(Some(reader), name)),
                 _ => cx.work(ArchiveTask::ReadVolume(reader, name)),
             },
             Want::Volumes(names) => {

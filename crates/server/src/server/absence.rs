@@ -18,7 +18,7 @@ impl Server {
     /// What that is, once it is visible here with its verdicts. Every later interim has it. Call this until then.
     pub fn pursue(&mut self, quest: &mut Quest) -> Option<Found> {
         self.note_use();
-        let found = quest.pursue(&self.cx, &self.settlement, self.date_us());
+        let found = quest.pursue(&self.cx, &self.settlement, &self.safe, self.date_us());
         quest.nudge(&self.cx).into_iter().for_each(|change| self.put_to_arbiter(change));
         found
     }

@@ -52,6 +52,7 @@ impl Server {
             Goods::Trailing(loan) => self.settlement.fetched(cx, from, loan),
             goods => match ticket.purpose {
                 Purpose::Volume => self.settlement.volume_came(cx, from, goods),
+                Purpose::Deposits => self.safe.came(cx, from, goods),
                 Purpose::File(kind) => {
                     self.files.entry(kind).and_modify(|it| it.answered(cx, &self.clock, from, goods));
                 }

@@ -67,8 +67,8 @@ impl Server {
     }
 
     /// The visible deposits that have yet to be released.
-    pub fn deposits(&self) -> Vec<Arc<crate::Deposit>> {
-        self.cx.replica.ledger().deposits.queues().flatten().map(|(_, it)| it.clone()).collect()
+    pub fn deposits(&self) -> crate::Unseen {
+        self.safe.lend(&self.cx.replica.ledger().deposits)
     }
 
     /// What to date and expire things by, in microseconds since 1970. No one site or client can push it ahead.
@@ -169,11 +169,13 @@ impl Server {
         } else {
             &self.settlement.place().done
         };
+        let deposits = &self.cx.replica.ledger().deposits;
         sizes.extend([
             ("bytes of log that settlement needs", self.shelf.pinned_bytes(settled) as usize),
             ("bytes of log as written", self.shelf.log_bytes() as usize),
             ("feed bytes", self.copies.feed_bytes()),
-            ("deposited bytes", self.cx.replica.ledger().deposits.size_bytes()),
+            ("deposited bytes", deposits.size_bytes()),
+            ("deposited bytes in memory", deposits.size_bytes() - deposits.filed_bytes()),
             ("copies", self.copies.len()),
             ("index marks", self.shelf.index_len()),
             ("rulings in the consensus log", self.chain.len()),

@@ -43,6 +43,7 @@ use crate::message::Message;
 use crate::refill::Refill;
 use crate::register::{Change, Requests};
 use crate::runs::Runs;
+use crate::safe::Safe;
 use crate::settlement::Settlement;
 use crate::shelf::Shelf;
 use crate::workers::{ArchiveTask, Finished, LogTask, Progress, Synced};
@@ -70,6 +71,7 @@ pub struct Server {
     gaps: Gaps,
     supply: Supply,
     shelf: Shelf,
+    safe: Safe,
     settlement: Settlement,
     refill: Refill,
     audit: Audit,
@@ -114,7 +116,7 @@ pub struct Server {
 impl Server {
     pub(crate) fn new(
         mut cx: Context,
-        shelf: Shelf,
+        (shelf, safe): (Shelf, Safe),
         feed: Feed,
         mut progress: Progress,
         consensus: Vec<Bytes>,
@@ -141,6 +143,7 @@ impl Server {
             gaps: Gaps::default(),
             supply: Supply::default(),
             shelf,
+            safe,
             settlement: Settlement::new(progress),
             refill: Refill::default(),
             audit: Audit::default(),
@@ -348,7 +351,14 @@ impl Server {
                 message.into_iter().for_each(|message| self.take_message(from, message, false));
             }
             Finished::Vetted(copy, edits) => self.copies.vetted(cx, self.clock.time_us(cx), copy, edits),
-            Finished::LiveSaved { vector } => self.shelf.saved(cx, vector),
+            Finished::LiveSaved { vector, ledger } => {
+                self.safe.saved(cx, &ledger);
+                self.shelf.saved(cx, vector)
+            }
+            Finished::DepositsRead(name, contents) => {
+                self.copies.deposits_read(&name, contents).unwrap_or_else(|cause| self.fail(cause))
+            }
+            Finished::DepositsStored(name) => self.safe.stored(cx, name),
             Finished::TrailingSaved { done } => {
                 self.shelf.trailing = done;
                 self.shelf.trailing.fold_like(cx.replica.visible());

@@ -5,7 +5,7 @@
 //! ahead:                               live lane makes it
 //! ```
 //!
-//! - A patch is merged only where all of its base is visible.
+//! - A patch is merged only where all of its base is visible, and once the [files](crate::safe) of its deposits are here.
 //! - A site's servers merge the same patch at nearly the same time, so none waits for another before it can save,
 //!   and a copy that moves between them is not sent a second.
 //! - Copies hear nothing more until a majority of the site has the patch on disk, as for any item. One that is sent
@@ -21,6 +21,7 @@ use super::Server;
 use crate::fetch::Purpose;
 use crate::item::{BySource, Item};
 use crate::message::Message;
+use crate::safe::Offer;
 use crate::stored::Patch;
 use crate::workers::LiveTask;
 use crate::{Action, CopyId, Notice};
@@ -80,18 +81,29 @@ impl Server {
                 cx.send(peer, Message::Patch(patch.clone()));
             }
             cx.withdraw(Purpose::Patch);
-            self.embargo.get_or_insert_default().patched.join(&patch.ledger.vector);
-            let mut merged = cx.replica.merge(&cx.config, patch);
-            cx.actions.extend(merged.overtaken.drain(..).filter_map(|item| cx.config.observation(item)));
-            let shown = vec![merged.shown.clone()];
-            cx.work(LiveTask::Apply(shown));
-            self.with_docket(|docket, cx| docket.show_patch(cx, &merged.shown));
-            let cx = &mut self.cx;
-            cx.notice(Notice::Merged(from));
-            self.copies.show_patch(cx, merged);
-            self.is_answered = true;
+            self.merge(Offer { from, patch, pending });
+        } else if cx.config.is_near(from) {
+            cx.replica.offer(&cx.config, pending);
         }
+    }
+
+    pub(super) fn poll_waiting_patch(&mut self) {
+        self.safe.fetch(&mut self.cx).into_iter().for_each(|offer| self.merge(offer));
+    }
+
+    fn merge(&mut self, offer: Offer) {
+        let Some(Offer { from, patch, pending }) = self.safe.admit(offer) else { return };
         let cx = &mut self.cx;
+        self.embargo.get_or_insert_default().patched.join(&patch.ledger.vector);
+        let mut merged = cx.replica.merge(&cx.config, patch);
+        cx.actions.extend(merged.overtaken.drain(..).filter_map(|item| cx.config.observation(item)));
+        let shown = vec![merged.shown.clone()];
+        cx.work(LiveTask::Apply(shown));
+        self.with_docket(|docket, cx| docket.show_patch(cx, &merged.shown));
+        let cx = &mut self.cx;
+        cx.notice(Notice::Merged(from));
+        self.copies.show_patch(cx, merged);
+        self.is_answered = true;
         if cx.config.is_near(from) {
             cx.replica.offer(&cx.config, pending);
         }

@@ -68,6 +68,7 @@ impl Server {
                 self.take_message(from, push, true);
             }
         }
+        self.poll_waiting_patch();
         self.become_member()?;
         self.drain_chain()?;
         self.chain.deliver(&mut self.cx);
@@ -83,7 +84,7 @@ impl Server {
         }
         self.copies.poll(&mut self.cx, time_us, &self.settlement);
         if std::mem::take(&mut self.is_answered) || is_tick {
-            self.gaps.poll(&mut self.cx);
+            self.gaps.poll(&mut self.cx, self.safe.has_waiting_patch());
         }
         self.settlement.poll(&mut self.cx, &self.shelf, &mut self.supply);
         self.arbitrate();
@@ -285,6 +286,9 @@ impl Server {
             cx.kept.clone_from(cx.replica.held());
         }
         self.shelf.watch_room(cx, settled, cx.is_member() && self.marks.bound_us().is_none());
+        if !self.shelf.is_saving() && self.safe.weed(cx) {
+            self.shelf.outdate();
+        }
         if !self.audit.is_comparing()
             && !self.settlement.lacks_seed(cx)
             && self.shelf.wants_checkpoint(cx, settled)

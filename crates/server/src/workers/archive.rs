@@ -14,6 +14,7 @@ use crate::fetch::{Goods, Reader};
 use crate::holes::Holes;
 use crate::item::{BySource, Item};
 use crate::runs::{RUNS_BLOB, Runs};
+use crate::safe;
 use crate::shelf::Space;
 use crate::spool::Spool;
 use crate::stored::{self, Checkpoint, LIVE_BLOB, Logged};
@@ -26,7 +27,12 @@ pub(crate) enum ArchiveTask {
     /// The same, from the one refill at `from`.
     ReadRefill(Read),
     MeasureRoom,
-    Save(Arc<Checkpoint>),
+    /// With the size of a file of deposits, if those may be filed.
+    Save(Arc<Checkpoint>, Option<usize>),
+    /// For a peer, or else for a release.
+    ReadDeposits(Option<Reader>, String),
+    StoreDeposits(Bytes),
+    RemoveDeposits(Vec<String>),
     SaveRuns(Runs),
     ReadVolume(Reader, String),
     /// It stops at the first that is lacking, or once it has a window.
@@ -103,10 +109,33 @@ impl Archive {
                 let (free_bytes, total_bytes) = (self.folder.free_bytes()?, self.folder.total_bytes()?);
                 Finished::Room(Space { free_bytes, total_bytes, used_bytes: log_bytes + blob_bytes })
             }
-            ArchiveTask::Save(checkpoint) => {
+            ArchiveTask::Save(checkpoint, file_bytes) => {
+                let mut checkpoint = Arc::unwrap_or_clone(checkpoint);
+                if let Some(file_bytes) = file_bytes {
+                    checkpoint.ledger.deposits.file(&self.folder, safe::PREFIX, file_bytes)?;
+                }
                 self.folder.write_blob(LIVE_BLOB, &stored::encode(&checkpoint))?;
                 results.push(Finished::Blobs(Blobs::of(&self.folder)));
-                Finished::LiveSaved { vector: checkpoint.covered() }
+                Finished::LiveSaved { vector: checkpoint.covered(), ledger: checkpoint.ledger.into() }
+            }
+            ArchiveTask::ReadDeposits(reader, name) => {
+                let contents =
+                    if name.starts_with(safe::PREFIX) { self.folder.read_blob(&name)? } else { None };
+                match reader {
+                    Some(reader) => Finished::Supplied(
+                        reader,
+                        contents.map_or(Goods::Nothing, |it| Goods::File(it.into())),
+                    ),
+                    None => Finished::DepositsRead(name, contents),
+                }
+            }
+            ArchiveTask::StoreDeposits(contents) => {
+                results.push(Finished::DepositsStored(safe::store(&self.folder, &contents)?));
+                Finished::Blobs(Blobs::of(&self.folder))
+            }
+            ArchiveTask::RemoveDeposits(names) => {
+                names.iter().try_for_each(|name| self.folder.remove_blob(name))?;
+                Finished::Blobs(Blobs::of(&self.folder))
             }
             ArchiveTask::SaveRuns(runs) => {
                 return Ok(self.folder.write_blob(RUNS_BLOB, &stored::encode(&runs))?);

@@ -15,6 +15,7 @@ use loft_store::{Error, Handle};
 
 use super::{Loan, Lookups};
 use crate::item::Cut;
+use crate::safe;
 
 const PREFIX: &str = "past-";
 
@@ -39,14 +40,18 @@ pub(crate) struct Past {
 pub(crate) struct Blobs {
     pub checkpoint_bytes: u64,
     pub volume_bytes: u64,
+    pub deposit_bytes: u64,
 }
 
 impl Blobs {
     pub fn of(folder: &Handle) -> Self {
         let mut blobs = Self::default();
         for (name, size_bytes) in folder.blobs() {
-            *if name.starts_with(PREFIX) { &mut blobs.volume_bytes } else { &mut blobs.checkpoint_bytes } +=
-                size_bytes;
+            *match name.split_inclusive('-').next() {
+                Some(PREFIX) => &mut blobs.volume_bytes,
+                Some(safe::PREFIX | safe::ASIDE_PREFIX) => &mut blobs.deposit_bytes,
+                _ => &mut blobs.checkpoint_bytes,
+            } += size_bytes;
         }
         blobs
     }

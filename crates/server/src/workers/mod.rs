@@ -46,6 +46,7 @@ use crate::arbiter::Tag;
 use crate::copies::Vetted;
 use crate::fetch::{Goods, Purpose, Reader, Ticket};
 use crate::files::{Cabinet, FileKind, Lacks};
+use crate::ledger::Ledger;
 use crate::stored::{Checkpoint, Place};
 use crate::{CopyId, Forecaster, PeerMessage};
 
@@ -129,7 +130,7 @@ impl Job {
 
     /// Whether it writes a checkpoint. The items that were visible until then are not shown again after a restart.
     pub fn is_checkpoint(&self) -> bool {
-        matches!(self.task, Task::Archive(ArchiveTask::Save(_)))
+        matches!(self.task, Task::Archive(ArchiveTask::Save(..)))
     }
 
     /// Whether nothing waits for it but later jobs, so that a driver may let a few gather.
@@ -199,7 +200,11 @@ pub(crate) enum Finished {
     Vetted(CopyId, Result<Vec<Vetted>, String>),
     LiveSaved {
         vector: Vector,
+        ledger: Box<Ledger>,
     },
+    /// With nothing if that file has gone.
+    DepositsRead(String, Option<Vec<u8>>),
+    DepositsStored(String),
     TrailingSaved {
         done: Vector,
     },

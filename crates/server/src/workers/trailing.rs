@@ -27,6 +27,7 @@ use crate::fetch::Purpose;
 use crate::files::Point;
 use crate::item::{Cut, Decision, Item, Source};
 use crate::packed::ByTime;
+use crate::safe::ASIDE_PREFIX;
 use crate::spool::{Queue, Spool};
 use crate::stored::{self, Outcome, Place, TRAILING_BLOB, TrailingCheckpoint};
 use crate::stragglers::{straggles, straggling_us};
@@ -34,6 +35,8 @@ use crate::stragglers::{straggles, straggling_us};
 const MAX_WATCHERS: usize = 32;
 /// A long cut files what its edits have replaced once that takes so much memory.
 const FILING_BYTES: usize = 32 << 20;
+/// Stragglers go to files of one part in so many of a window. One for each of their writers is in memory at a time.
+const SPILLS_IN_A_WINDOW: usize = 32;
 
 type Watcher = Box<dyn FnOnce(&Trailing, &Place, &Record) + Send>;
 type PointWatcher = Box<dyn FnMut(&Layout, u64) + Send>;
@@ -150,6 +153,8 @@ pub(crate) struct Settler {
     stirred: Option<BTreeSet<u64>>,
     place: Place,
     cutting: Option<Cutting>,
+    /// Whether the folder may have stragglers that a cut has put aside.
+    has_spilled: bool,
     /// The rulings after the one in hand.
     rulings: VecDeque<Arc<Item>>,
     incoming: Option<(Option<usize>, Arc<Loan>)>,
@@ -182,6 +187,7 @@ impl Settler {
             trailing,
             place,
             cutting: None,
+            has_spilled: true,
             rulings: VecDeque::new(),
             incoming: None,
             is_export_wanted: false,
@@ -274,6 +280,10 @@ impl Settler {
         }
         let lender = self.take_over(results)?;
         self.library.weed(&self.trailing)?;
+        if self.cutting.is_none() && std::mem::take(&mut self.has_spilled) {
+            let mut spilled = self.folder.blobs().into_iter().filter(|it| it.0.starts_with(ASIDE_PREFIX));
+            spilled.try_for_each(|(name, _)| self.folder.remove_blob(&name))?;
+        }
         self.make_understudy(results);
         let progress = Progress { lender, stirred: self.stirred.replace(BTreeSet::new()), ..self.progress() };
         results.extend([Finished::Blobs(Blobs::of(&self.folder)), Finished::Progress(progress.into())]);
@@ -386,7 +396,15 @@ impl Settler {
     fn advance(&mut self, results: &mut Vec<Finished>) -> Result<(), Failure> {
         loop {
             if let Some(cutting) = &mut self.cutting {
-                cutting.take_in(&mut self.trailing, &self.record, &mut self.library)?;
+                cutting.take_in(&mut self.trailing, &self.record, &mut self.library, &self.folder)?;
+                if cutting.is_scouting {
+                    cutting.scouted.spill(
+                        self.window_bytes / SPILLS_IN_A_WINDOW,
+                        &self.folder,
+                        ASIDE_PREFIX,
+                    )?;
+                    self.has_spilled |= !cutting.scouted.is_empty();
+                }
                 if cutting.is_scouting && cutting.queues.is_empty() {
                     cutting.read(&self.place, false);
                 }
@@ -539,6 +557,7 @@ impl Cutting {
         trailing: &mut Trailing,
         record: &Record,
         library: &mut Shelved,
+        folder: &Handle,
     ) -> Result<(), Failure> {
         // An empty queue sorts first, and stops the merge.
         let time_of = |queue: &Queue| queue.head().map(|(time_us, _)| time_us);
@@ -550,7 +569,8 @@ impl Cutting {
             }
             // All that a straggler follows is in an earlier batch than this, or is an earlier straggler.
             while !self.is_scouting
-                && let Some((own_us, edit)) = self.scouted.pop_if(|own_us| straggles(own_us, time_us))
+                && let Some((own_us, edit)) =
+                    self.scouted.read_if(folder, |own_us| straggles(own_us, time_us))?
             {
                 if self.step_edits >= self.cut.step_edits {
                     let bound_us = own_us.saturating_sub(1).min(time_us.saturating_sub(self.cut.grace_us));

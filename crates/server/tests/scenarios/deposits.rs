@@ -10,7 +10,7 @@ use crate::cluster::{Cluster, SECOND};
 use crate::copy::{create, define, remove, set};
 use crate::members::order;
 
-fn kill_the_first_site(cluster: &mut Cluster) {
+pub fn kill_the_first_site(cluster: &mut Cluster) {
     cluster.run(2 * SECOND);
     (0..3).for_each(|server| cluster.crash(server));
     cluster.cut.clear();

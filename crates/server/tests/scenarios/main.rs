@@ -26,6 +26,7 @@ mod rest;
 mod restart;
 mod restored;
 mod room;
+mod safe;
 mod saving;
 mod scrub;
 mod verdicts;
