@@ -15,6 +15,7 @@ const PROBE_STAGGER: Duration = Duration::from_millis(200);
 /// A busy server is about so far behind. One that is further has the others asked too.
 const USUAL_LAG_BATCHES: u64 = 300;
 const USUAL_LAG_RULINGS: u64 = 30;
+const USUAL_INTERIM_LAG_BATCHES: u64 = 5_000;
 /// Once one that serves has answered, the silent ones are waited for only so long.
 const PROBE_GRACE: Duration = Duration::from_millis(700);
 
@@ -60,7 +61,9 @@ pub async fn fittest<F: Future<Output = Result<NodeStatus>>>(
 /// The batches and rulings that a server has yet to show or to settle, beyond those that are merely on their way.
 fn lag_of(server: &loft_server::Status) -> u64 {
     let unsettled = server.visible.rulings.saturating_sub(server.trailing_rulings);
-    server.lag_batches.saturating_sub(USUAL_LAG_BATCHES) + unsettled.saturating_sub(USUAL_LAG_RULINGS)
+    server.lag_batches.saturating_sub(USUAL_LAG_BATCHES)
+        + unsettled.saturating_sub(USUAL_LAG_RULINGS)
+        + server.interim_lag_batches.saturating_sub(USUAL_INTERIM_LAG_BATCHES)
 }
 
 #[cfg(test)]
@@ -104,6 +107,7 @@ mod tests {
             ([behind(9_000), behind(0), behind(0)], (Some(1), 2)),
             ([behind(9_000), behind(400), behind(500)], (Some(1), 3)),
             ([behind(400), behind(400), behind(400)], (Some(0), 3)),
+            ([answer(1, |it| it.interim_lag_batches = 900_000), behind(9_000), behind(9_900)], (Some(1), 3)),
             ([unsettled(900), unsettled(800), unsettled(USUAL_LAG_RULINGS)], (Some(2), 3)),
         ] {
             assert_eq!(choice(&answers, false).await, expected);

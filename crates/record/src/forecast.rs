@@ -93,6 +93,46 @@ impl Forecast {
         }
     }
 
+    /// What one of the whole record has come to, without the contents of its [own volumes](Self::own_volumes).
+    pub fn checkpoint(&self) -> Vec<u8> {
+        let (volumes, corrections) =
+            (Vec::from_iter(self.own_volumes().keys()), Vec::from_iter(self.corrections()));
+        [
+            encode(&(self.latest_us, &self.belated, corrections, &self.record, volumes)),
+            self.forerunner.checkpoint().into(),
+        ]
+        .concat()
+    }
+
+    /// The volumes that it has made and still needs, by name.
+    pub fn own_volumes(&self) -> &BTreeMap<String, Bytes> {
+        &self.changes.unshelved
+    }
+
+    /// Goes on from a [checkpoint](Self::checkpoint). It takes what that began from, and a way to read its own volumes.
+    pub fn resume(
+        trailing: &Trailing,
+        record: &Record,
+        checkpoint: &[u8],
+        read: impl Fn(&str) -> Option<Vec<u8>>,
+    ) -> Option<Self> {
+        let ((latest_us, belated, corrections, own_record, volumes), rest): (
+            (_, _, Vec<Correction>, _, Vec<String>),
+            _,
+        ) = postcard::take_from_bytes(checkpoint).ok()?;
+        let volumes = volumes.into_iter().map(|name| read(&name).map(|contents| (name, contents.into())));
+        Some(Self {
+            changes: Changes { unshelved: volumes.collect::<Option<_>>()?, ..record.changes() },
+            settled_us: trailing.bound(),
+            horizon_us: trailing.horizon_us(),
+            latest_us,
+            belated,
+            corrections: corrections.into_iter().map(|it| ((it.shape, it.field), it.slot)).collect(),
+            record: own_record,
+            ..Self::with(Forerunner::load(rest).ok()?, record)
+        })
+    }
+
     /// The same, at another pace.
     pub fn at_pace(self, pace: Pace) -> Self {
         Self { pace, ..self }

@@ -19,7 +19,7 @@ use crate::register::Change;
 use crate::safe::{Safe, Unseen};
 use crate::settlement::Settlement;
 use crate::spool::Spool;
-use crate::workers::{InterimTask, STRIDES_IN_A_STEP, Standing, TrailingTask};
+use crate::workers::{InterimTask, PAST_WINDOWS, STRIDES_IN_A_STEP, Standing, TrailingTask};
 
 /// One is kept up once this many strides of batches wait for a cut.
 const STANDING_STRIDES: u64 = 4;
@@ -182,6 +182,8 @@ pub(crate) struct Supplier {
     /// The tasks that the lane has yet to answer.
     working: usize,
     round: Round,
+    /// For a waypoint.
+    has_room: bool,
     next_try_us: u64,
     next_nudge_us: u64,
     quests: u64,
@@ -198,6 +200,10 @@ impl Supplier {
         cx.work(TrailingTask::Interim(task));
     }
 
+    pub fn lag_batches(&self) -> u64 {
+        self.standing.lag_batches
+    }
+
     pub fn heard(&mut self, standing: Standing, is_answer: bool) {
         (self.standing, self.working) = (standing, self.working - usize::from(is_answer));
     }
@@ -206,7 +212,7 @@ impl Supplier {
         self.round.answered(cx, server);
         if spool.count() > 0 {
             self.round.start_again();
-            self.work(cx, InterimTask::Take(spool));
+            self.work(cx, InterimTask::Take(spool, self.has_room));
         }
     }
 
@@ -214,6 +220,7 @@ impl Supplier {
     /// ruling, if it is the arbiter.
     pub fn tick(&mut self, cx: &mut Context, sources: &mut Sources, is_held_up: bool) -> Option<Change> {
         let (ledger, stride) = (cx.replica.ledger(), cx.config.cut_step_edits.div_ceil(STRIDES_IN_A_STEP));
+        self.has_room = sources.shelf.can_spare(2 * PAST_WINDOWS * cx.config.window_bytes as u64);
         let lead_over = |other: &Vector| ledger.vector.batches().lead_over(other);
         let is_wanted = is_held_up
             && ledger.rulings.register.level() >= Some(Level::INTERIMS)

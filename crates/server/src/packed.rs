@@ -136,7 +136,7 @@ impl Parcel {
 }
 
 /// Edits that are taken out earliest first, each once. Only those near the front are read and unpacked.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct ByTime {
     /// Each writer's that have yet to make a pack, and their size.
     loose: BTreeMap<u64, (Vec<Bytes>, usize)>,

@@ -158,7 +158,7 @@ impl Shelf {
         self.log_bytes() - self.packing.spared_bytes(0)
             + self.blobs.checkpoint_bytes
             + self.blobs.volume_bytes
-            + self.blobs.deposit_bytes
+            + self.blobs.waiting_bytes
     }
 
     /// What a cut may keep: the least that any serving server has room for.
@@ -351,6 +351,11 @@ impl Shelf {
         }
     }
 
+    /// Whether it could store a layout and so much more, twice over, and still take edits.
+    pub fn can_spare(&self, size_bytes: u64) -> bool {
+        self.spare_bytes / 2 >= self.blobs.checkpoint_bytes + size_bytes
+    }
+
     /// While settlement waits, how long it will take edits if the log grows as it has of late.
     pub fn room_left_us(&self, cx: &Context) -> Option<u64> {
         let sites = cx.members.serving_sites.len() as u64;
@@ -453,7 +458,7 @@ impl Shelf {
 
     fn is_over_budget_from(&self, cx: &Context, start: &Mark) -> bool {
         let log_bytes = self.written_bytes - start.written_bytes;
-        log_bytes + self.blobs.volume_bytes + self.blobs.deposit_bytes + self.reserve_bytes(cx)
+        log_bytes + self.blobs.volume_bytes + self.blobs.waiting_bytes + self.reserve_bytes(cx)
             > self.budget_bytes(cx)
     }
 }

@@ -90,6 +90,9 @@ pub struct Status {
     pub can_do_without: bool,
     /// The last ruling that its trailing copy has worked through.
     pub trailing_rulings: u64,
+    /// While a site is away, the batches that it must work through before it can answer without that.
+    #[serde(default)]
+    pub interim_lag_batches: u64,
     /// Edits that missed their cut, since the cluster began. After a rebase it is a lower bound.
     pub overdue: u64,
     /// How late an edit can be, and still be settled in priority order from this server's past edits. `None` if

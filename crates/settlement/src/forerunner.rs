@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use loft_layout::raw::RAISED;
-use loft_layout::{Edit, Id, Layout, Op, Ruling};
+use loft_layout::{DecodeError, Edit, Id, Layout, Op, Ruling};
 
 use crate::lost::Recorder;
 use crate::{AnnalsError, Library, Retention, Settlement, Trailing, Volume, Watch};
@@ -88,7 +88,7 @@ impl Forerunner {
 
     /// The oldest time that it can go back to.
     pub fn horizon_us(&self) -> u64 {
-        self.trailing.annals.horizon_us()
+        self.trailing.horizon_us()
     }
 
     /// [Cuts](Trailing::cut), but releases nothing. Unless it is watchful, only the rows for what was replaced mean anything.
@@ -104,6 +104,19 @@ impl Forerunner {
     /// The volumes that it can go back through.
     pub fn volumes(&self) -> impl Iterator<Item = &Volume> {
         self.trailing.volumes()
+    }
+
+    /// All of it, without the volumes' contents.
+    pub fn checkpoint(&self) -> Vec<u8> {
+        let own =
+            postcard::to_stdvec(&(&self.withheld, self.is_overruled)).expect("a vector takes any bytes");
+        [own, self.trailing.checkpoint()].concat()
+    }
+
+    /// Reads that.
+    pub fn load(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let ((withheld, is_overruled), rest) = postcard::take_from_bytes(bytes)?;
+        Ok(Self { trailing: Trailing::load(rest)?, withheld, is_overruled })
     }
 
     /// The layout as of its last cut.

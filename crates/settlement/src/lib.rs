@@ -252,6 +252,11 @@ impl Trailing {
         self.annals.volumes.iter()
     }
 
+    /// The oldest time that it can go back to.
+    pub fn horizon_us(&self) -> u64 {
+        self.annals.horizon_us()
+    }
+
     /// How far it can go back with no volume.
     pub fn recent_from_us(&self) -> u64 {
         self.annals.open_from_us()

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use loft_wire::{StreamId, Vector};
+use loft_wire::{Position, StreamId, Vector};
 
 use crate::item::{BySource, Item, Source};
 use crate::spool::Spool;
@@ -61,6 +61,11 @@ impl Merge {
         &self.given
     }
 
+    /// Whether its tasks so far have exactly what is `given`.
+    pub fn is_between_goals(&self) -> bool {
+        self.edits.is_empty() && self.given.covers(&self.taken)
+    }
+
     pub fn loaded(&self) -> &Vector {
         &self.loaded
     }
@@ -82,6 +87,11 @@ impl Merge {
 
     /// Returns whether any of it was new.
     pub fn take(&mut self, spool: Spool) -> bool {
+        self.take_only(spool, |_, _, _| true)
+    }
+
+    /// The same, for the edits that pass a test, which is given their batch's place and time.
+    pub fn take_only(&mut self, spool: Spool, is_taken: impl Fn(Position, u64, &Bytes) -> bool) -> bool {
         let before = self.loaded.clone();
         for ruling in spool.rulings {
             if ruling.extends(&self.loaded) {
@@ -90,10 +100,13 @@ impl Merge {
             }
         }
         for (stream, run) in spool.runs {
-            let last = run.last;
+            let (after, last) = (run.after, run.last);
             if run.after == self.loaded.get(stream)
-                && let Ok(batches) = run.into_batches()
+                && let Ok(mut batches) = run.into_batches()
             {
+                for (seq, (time_us, edits)) in (after + 1..).zip(&mut batches) {
+                    edits.retain(|edit| is_taken(Position { stream, seq }, *time_us, edit));
+                }
                 self.loaded.advance(stream, last);
                 let queue = self.queues.entry(stream).or_default();
                 queue.size_bytes += batches.iter().map(|(_, edits)| size_bytes(edits)).sum::<usize>();

@@ -154,6 +154,7 @@ impl Server {
             disk_bytes: self.shelf.disk_bytes(),
             room_left_us: self.shelf.room_left_us(cx),
             over_budget: self.shelf.disk_bytes() > cx.config.disk_budget_bytes,
+            interim_lag_batches: self.interim.lag_batches(),
             unseen_edits: ledger.deposits.count() as u64,
             unseen_bytes: ledger.deposits.size_bytes() as u64,
             unseen_room_bytes: cx.deposit_room_bytes() as u64,

@@ -3,7 +3,9 @@
 //! - It never goes past an aim, so what it gives for one has exactly that aim's batches.
 //! - It is exact. It keeps only its recent past, so an edit from before that makes it begin again, and it then reads the
 //!   [stragglers](crate::stragglers) first.
-//! - It writes nothing, and nothing waits for it but those who asked.
+//! - Nothing waits for it but those who asked.
+//! - All that it writes is a **waypoint**, now and then, from which the next run goes on. That is good only for a trailing copy
+//!   at the ruling that it is named after, so one of those is saved with it.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -11,14 +13,16 @@ use bytes::Bytes;
 use loft_layout::{Edit, Ruling};
 use loft_record::{Error, Forecast, Pace, Record};
 use loft_settlement::{AnnalsError, Trailing};
-use loft_wire::Vector;
+use loft_store::Handle;
+use loft_wire::{Position, Vector};
 
 use super::{Need, RebuildTask, Stacks};
 use crate::Config;
 use crate::forks::Merge;
 use crate::item::{BySource, Source};
+use crate::packed::ByTime;
 use crate::spool::Spool;
-use crate::stored::Place;
+use crate::stored::{self, Place};
 use crate::stragglers::{LATE_US, straggling_us};
 
 /// Further points take the place of the last, since a later one does as well.
@@ -26,7 +30,11 @@ const MAX_POINTS: usize = 2;
 /// It stays this many grace periods behind the stragglers' limit, so that few edits cost a replay.
 const LAG_GRACE_PERIODS: u64 = 4;
 /// Its past, and its record's steps, may each take this many windows of memory.
-const PAST_WINDOWS: u64 = 8;
+pub(crate) const PAST_WINDOWS: u64 = 8;
+/// A waypoint is made after so many steps of a cut. That is about five seconds of work.
+const WAYPOINT_STEPS: u64 = 10;
+/// The names of its blobs begin so.
+pub(super) const PREFIX: &str = "interim-";
 /// With no aim, it goes on once it is behind by one part in so many of a cut's step.
 pub(crate) const STRIDES_IN_A_STEP: u64 = 16;
 
@@ -52,7 +60,8 @@ pub(crate) enum InterimTask {
     /// Begins one, and keeps it up until the next cut.
     Stand,
     Ask(Asker),
-    Take(Spool),
+    /// With whether the disk has room for a waypoint.
+    Take(Spool, bool),
     /// No server in reach has what it needs.
     Starve,
 }
@@ -62,6 +71,8 @@ pub(crate) enum InterimTask {
 pub(crate) struct Standing {
     pub is_running: bool,
     pub need: Option<Need>,
+    /// How many of the batches in hand it has yet to read.
+    pub lag_batches: u64,
 }
 
 /// The trailing copy, between two cuts.
@@ -87,9 +98,11 @@ struct Run {
     read_us: u64,
     /// What the first reading has come to, until it has ended.
     scouted: Option<Vector>,
-    /// What that found: all of them, and those that the forecast has yet to be given.
-    stragglers: BTreeSet<Bytes>,
-    waiting: BTreeSet<(u64, Bytes)>,
+    /// The batches that it covers, and those of their stragglers that the forecast has yet to be given.
+    scouting_goal: Vector,
+    waiting: ByTime,
+    /// The edits that it has taken since its last waypoint.
+    unmarked_edits: u64,
     /// Whether the trailing copy has begun a cut since.
     is_outdated: bool,
 }
@@ -105,6 +118,10 @@ pub(crate) struct Keeper {
     askers: Vec<Asker>,
     is_wanted: bool,
     must_scout: bool,
+    waypoint_edits: u64,
+    has_room: bool,
+    /// Whether the folder may have a waypoint.
+    has_waypoint: bool,
     pub point_watcher: Option<PointWatcher>,
 }
 
@@ -116,14 +133,69 @@ impl Keeper {
             most_bytes: PAST_WINDOWS * config.window_bytes as u64,
         };
         let stride_batches = config.cut_step_edits.div_ceil(STRIDES_IN_A_STEP);
-        Self { pace, window_bytes: config.window_bytes, stride_batches, ..Self::default() }
+        let (window_bytes, waypoint_edits) = (config.window_bytes, WAYPOINT_STEPS * config.cut_step_edits);
+        Self { pace, window_bytes, stride_batches, waypoint_edits, has_room: true, ..Self::default() }
+    }
+
+    /// Goes on from an earlier run's waypoint, if there is one for this trailing copy.
+    pub fn resume(&mut self, Base { trailing, place, record }: Base, folder: &Handle) {
+        let read = |name: &str| folder.read_blob(&format!("{PREFIX}{name}")).ok().flatten();
+        self.has_waypoint = true;
+        self.run = read(&waypoint_name(place)).and_then(|bytes| {
+            let (given, read_us, checkpoint): (Vector, _, Bytes) = stored::decode(&bytes).ok()?;
+            let forecast = Forecast::resume(trailing, record, &checkpoint, read)?.at_pace(self.pace);
+            Some(Run { read_us, ..Run::new(forecast, given.clone(), given) })
+        });
+    }
+
+    /// Writes a waypoint if one is due, and returns the names of its blobs. The trailing copy must be saved next.
+    pub fn mark(
+        &mut self,
+        place: &Place,
+        folder: &Handle,
+    ) -> Result<Option<BTreeSet<String>>, loft_store::Error> {
+        let is_due = |run: &&mut Run| {
+            self.has_room && run.unmarked_edits >= self.waypoint_edits && !run.is_outdated && run.is_at_goal()
+        };
+        let Some(run) = self.run.as_mut().filter(is_due) else { return Ok(None) };
+        let held = BTreeSet::from_iter(folder.blobs().into_iter().map(|(name, _)| name));
+        let (head, mut names) = (format!("{PREFIX}{}", waypoint_name(place)), BTreeSet::new());
+        for (name, contents) in run.forecast.own_volumes() {
+            let name = format!("{PREFIX}{name}");
+            if !held.contains(&name) {
+                folder.write_blob(&name, contents)?;
+            }
+            names.insert(name);
+        }
+        let checkpoint = Bytes::from(run.forecast.checkpoint());
+        folder.write_blob(&head, &stored::encode(&(run.merge.given(), run.read_us, checkpoint)))?;
+        names.insert(head);
+        (run.unmarked_edits, self.has_waypoint) = (0, true);
+        Ok(Some(names))
+    }
+
+    /// The trailing copy has been saved at another ruling than any waypoint is for.
+    pub fn want_waypoint(&mut self) {
+        self.run
+            .iter_mut()
+            .filter(|_| self.has_waypoint)
+            .for_each(|run| run.unmarked_edits = self.waypoint_edits);
+    }
+
+    /// Whether any waypoint should now be removed.
+    pub fn drops_waypoint(&mut self) -> bool {
+        let is_useless = !self.has_room || self.run.as_ref().is_none_or(|run| run.is_outdated);
+        is_useless && std::mem::take(&mut self.has_waypoint)
     }
 
     pub fn take(&mut self, task: InterimTask) {
         match (task, &mut self.run) {
             (InterimTask::Stand, _) => self.is_wanted = true,
             (InterimTask::Ask(asker), _) => self.askers.push(asker),
-            (InterimTask::Take(spool), Some(run)) => run.take(spool),
+            (InterimTask::Take(spool, has_room), Some(run)) => {
+                self.has_room = has_room;
+                run.take(spool)
+            }
             (InterimTask::Starve, Some(run)) if run.is_outdated => self.give_up(),
             _ => {}
         }
@@ -167,7 +239,11 @@ impl Keeper {
                 self.begin(base);
             }
             match self.work(base, library) {
-                Ok(need) => return Standing { is_running: self.run.is_some(), need },
+                Ok(need) => {
+                    let lag_batches =
+                        self.run.as_ref().map_or(0, |run| run.goal.lead_over(run.merge.loaded()));
+                    return Standing { is_running: self.run.is_some(), need, lag_batches };
+                }
                 Err(Setback::TooLate) if self.run.take().is_some_and(|run| !run.is_outdated) => {
                     (self.is_wanted, self.must_scout) = (true, true);
                 }
@@ -189,16 +265,11 @@ impl Keeper {
         if self.run.is_none() {
             let goal = self.aims.front().map_or(&place.judged, |aim| &aim.vector).batches();
             let done = place.done.batches();
-            self.run = Some(Run {
-                forecast: Forecast::of_whole_record(trailing, record).at_pace(self.pace),
-                scouted: std::mem::take(&mut self.must_scout).then(|| done.clone()),
-                merge: Merge::from(&Place { done, judged: goal.clone(), ..Place::default() }),
-                goal,
-                read_us: 0,
-                stragglers: BTreeSet::new(),
-                waiting: BTreeSet::new(),
-                is_outdated: false,
-            });
+            let forecast = Forecast::of_whole_record(trailing, record).at_pace(self.pace);
+            let run = self.run.insert(Run::new(forecast, done.clone(), goal.clone()));
+            if std::mem::take(&mut self.must_scout) {
+                (run.scouted, run.scouting_goal) = (Some(done), goal);
+            }
         }
     }
 
@@ -235,6 +306,10 @@ impl Keeper {
     }
 }
 
+fn waypoint_name(place: &Place) -> String {
+    format!("at-{}", place.done.rulings)
+}
+
 enum Setback {
     /// An edit is older than the past that the forecast has kept.
     TooLate,
@@ -248,9 +323,32 @@ impl From<Error> for Setback {
 }
 
 impl Run {
+    /// The forecast has the batches in `done`.
+    fn new(forecast: Forecast, done: Vector, goal: Vector) -> Self {
+        Self {
+            forecast,
+            merge: Merge::from(&Place { done, judged: goal.clone(), ..Place::default() }),
+            goal,
+            read_us: 0,
+            scouted: None,
+            scouting_goal: Vector::default(),
+            waiting: ByTime::default(),
+            unmarked_edits: 0,
+            is_outdated: false,
+        }
+    }
+
+    /// Whether the forecast has exactly the batches that the merge has given.
+    fn is_at_goal(&self) -> bool {
+        self.merge.is_between_goals() && self.waiting.is_empty()
+    }
+
     fn take(&mut self, spool: Spool) {
         let Some(scouted) = &mut self.scouted else {
-            self.merge.take(spool);
+            let is_new = |at: Position, batch_us, edit: &Bytes| {
+                at.seq > self.scouting_goal.get(at.stream) || straggling_us(edit, batch_us).is_none()
+            };
+            self.merge.take_only(spool, is_new);
             return;
         };
         for (stream, run) in spool.runs {
@@ -263,11 +361,9 @@ impl Run {
                 for (batch_us, edit) in
                     batches.iter().flat_map(|(us, all)| all.iter().map(move |it| (*us, it)))
                 {
-                    if let Some(time_us) = straggling_us(edit, batch_us) {
+                    if straggling_us(edit, batch_us).is_some() {
                         // A slice would keep its whole run in memory.
-                        let edit = Bytes::copy_from_slice(edit);
-                        self.stragglers.insert(edit.clone());
-                        self.waiting.insert((time_us, edit));
+                        self.waiting.add(Bytes::copy_from_slice(edit));
                     }
                 }
             }
@@ -294,7 +390,8 @@ impl Run {
     }
 
     fn add(&mut self, edits: Vec<Bytes>, library: &mut Stacks) -> Result<(), Setback> {
-        for bytes in edits.iter().filter(|&it| !self.stragglers.contains(it)) {
+        self.unmarked_edits += edits.len() as u64;
+        for bytes in &edits {
             let edit = decode(bytes)?;
             if self.forecast.has_forgotten(edit.time) {
                 return Err(Setback::TooLate);
@@ -302,20 +399,17 @@ impl Run {
             self.read_us = self.read_us.max(edit.time);
             self.forecast.add(edit, true);
         }
-        while self
-            .waiting
-            .first()
-            .is_some_and(|(time_us, _)| *time_us <= self.forecast.bound_behind(self.read_us))
-        {
-            self.forecast.add(decode(&self.waiting.pop_first().expect("it is there").1)?, true);
+        let bound_us = self.forecast.bound_behind(self.read_us);
+        while let Some((_, edit)) = self.waiting.pop_if(|time_us| time_us <= bound_us) {
+            self.forecast.add(decode(&edit)?, true);
         }
         Ok(self.forecast.advance_behind(self.read_us, library)?)
     }
 
     fn closed(&self, library: &mut Stacks) -> Result<Forecast, Setback> {
-        let mut forecast = self.forecast.clone();
-        for (_, edit) in &self.waiting {
-            forecast.add(decode(edit)?, true);
+        let (mut forecast, mut waiting) = (self.forecast.clone(), self.waiting.clone());
+        while let Some((_, edit)) = waiting.pop_if(|_| true) {
+            forecast.add(decode(&edit)?, true);
         }
         Ok(forecast.close(library).map(|()| forecast)?)
     }

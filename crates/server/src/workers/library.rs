@@ -13,7 +13,7 @@ use loft_record::Record;
 use loft_settlement::{AnnalsError, Library, Settlement, Trailing, Volume};
 use loft_store::{Error, Handle};
 
-use super::{Loan, Lookups};
+use super::{Loan, Lookups, interim};
 use crate::item::Cut;
 use crate::safe;
 
@@ -40,7 +40,8 @@ pub(crate) struct Past {
 pub(crate) struct Blobs {
     pub checkpoint_bytes: u64,
     pub volume_bytes: u64,
-    pub deposit_bytes: u64,
+    /// What is there only while settlement waits: deposits, stragglers and an interim.
+    pub waiting_bytes: u64,
 }
 
 impl Blobs {
@@ -49,7 +50,7 @@ impl Blobs {
         for (name, size_bytes) in folder.blobs() {
             *match name.split_inclusive('-').next() {
                 Some(PREFIX) => &mut blobs.volume_bytes,
-                Some(safe::PREFIX | safe::ASIDE_PREFIX) => &mut blobs.deposit_bytes,
+                Some(safe::PREFIX | safe::ASIDE_PREFIX | interim::PREFIX) => &mut blobs.waiting_bytes,
                 _ => &mut blobs.checkpoint_bytes,
             } += size_bytes;
         }

@@ -31,7 +31,7 @@ pub(crate) use self::archive::{Archive, ArchiveTask, Read};
 pub(crate) use self::files::FileTask;
 pub(crate) use self::inboxes::{InboxTask, Pager};
 pub use self::interim::Interim;
-pub(crate) use self::interim::{Asker, InterimTask, Keeper, STRIDES_IN_A_STEP, Standing};
+pub(crate) use self::interim::{Asker, InterimTask, Keeper, PAST_WINDOWS, STRIDES_IN_A_STEP, Standing};
 pub(crate) use self::judge::{Case, Cloned, Judge, JudgeTask, Judgement};
 pub(crate) use self::library::{Blobs, Past};
 pub use self::library::{Stacks, is_volume};

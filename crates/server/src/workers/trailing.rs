@@ -20,7 +20,7 @@ use loft_store::Handle;
 use loft_wire::{Position, Seals, StreamId, Vector};
 use serde::{Deserialize, Serialize};
 
-use super::interim::Base;
+use super::interim::{self, Base};
 use super::library::{Shelved, Stacks};
 use super::{Blobs, Failure, Finished, InterimTask, Keeper, Lookups, Past, Task};
 use crate::fetch::Purpose;
@@ -165,6 +165,7 @@ pub(crate) struct Settler {
     watchers: Vec<(u64, Watcher)>,
     pub point_watcher: Option<PointWatcher>,
     pub interim: Keeper,
+    has_run: bool,
 }
 
 impl Settler {
@@ -195,6 +196,7 @@ impl Settler {
             watchers: Vec::new(),
             point_watcher: None,
             interim: Keeper::default(),
+            has_run: false,
         }
     }
 
@@ -246,6 +248,10 @@ impl Settler {
     }
 
     pub fn run(&mut self, task: TrailingTask, results: &mut Vec<Finished>) -> Result<(), Failure> {
+        if !std::mem::replace(&mut self.has_run, true) {
+            let base = Base { trailing: &self.trailing, place: &self.place, record: &self.record };
+            self.interim.resume(base, &self.folder);
+        }
         match task {
             TrailingTask::Export => {
                 self.is_export_wanted = true;
@@ -259,8 +265,7 @@ impl Settler {
             }
             TrailingTask::Interim(task) => {
                 self.interim.take(task);
-                results.push(self.advance_interim(true));
-                return Ok(());
+                return self.advance_interim(true, results);
             }
             TrailingTask::Take(spool, seals) => {
                 self.take(spool)?;
@@ -276,26 +281,43 @@ impl Settler {
                 self.library.expect(Some(&loan));
                 self.incoming = Some((lender, loan));
             }
-            TrailingTask::Save => self.checkpoint().map_or(Ok(()), |it| self.save(&it, results))?,
+            TrailingTask::Save => {
+                self.checkpoint().map_or(Ok(()), |it| self.save(&it, results))?;
+                self.interim.want_waypoint();
+            }
         }
         let lender = self.take_over(results)?;
         self.library.weed(&self.trailing)?;
         if self.cutting.is_none() && std::mem::take(&mut self.has_spilled) {
-            let mut spilled = self.folder.blobs().into_iter().filter(|it| it.0.starts_with(ASIDE_PREFIX));
-            spilled.try_for_each(|(name, _)| self.folder.remove_blob(&name))?;
+            self.remove_blobs(|name| name.starts_with(ASIDE_PREFIX))?;
         }
         self.make_understudy(results);
         let progress = Progress { lender, stirred: self.stirred.replace(BTreeSet::new()), ..self.progress() };
         results.extend([Finished::Blobs(Blobs::of(&self.folder)), Finished::Progress(progress.into())]);
-        results.push(self.advance_interim(false));
-        Ok(())
+        self.advance_interim(false, results)
     }
 
-    fn advance_interim(&mut self, is_answer: bool) -> Finished {
+    fn advance_interim(&mut self, is_answer: bool, results: &mut Vec<Finished>) -> Result<(), Failure> {
         let base = Base { trailing: &self.trailing, place: &self.place, record: &self.record };
         let library = &mut Stacks(self.folder.clone());
         let standing = self.interim.advance(self.cutting.is_none().then_some(base), library);
-        Finished::Interim { standing, is_answer }
+        let kept = match self.interim.mark(&self.place, &self.folder)? {
+            Some(names) => {
+                self.checkpoint().map_or(Ok(()), |it| self.save(&it, results)).map(|()| Some(names))?
+            }
+            None => self.interim.drops_waypoint().then(BTreeSet::new),
+        };
+        if let Some(kept) = kept {
+            self.remove_blobs(|name| name.starts_with(interim::PREFIX) && !kept.contains(name))?;
+            results.push(Finished::Blobs(Blobs::of(&self.folder)));
+        }
+        results.push(Finished::Interim { standing, is_answer });
+        Ok(())
+    }
+
+    fn remove_blobs(&self, is_spare: impl Fn(&str) -> bool) -> Result<(), loft_store::Error> {
+        let mut spare = self.folder.blobs().into_iter().filter(|(name, _)| is_spare(name));
+        spare.try_for_each(|(name, _)| self.folder.remove_blob(&name))
     }
 
     /// Goes over to the incoming copy once its volumes are here, unless this one has caught up. Returns whose it was.

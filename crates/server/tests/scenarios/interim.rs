@@ -33,8 +33,8 @@ fn without_the_east(cluster: &mut Cluster, server: usize) -> Layout {
 }
 
 /// The east is cut off. A laptop moves A offline, and the west then frees B and works on for minutes.
-fn after_a_long_cut() -> (Cluster, usize) {
-    let mut cluster = Cluster::tuned(3, 1, forgetful);
+fn after_a_long_cut(sites: usize) -> (Cluster, usize) {
+    let mut cluster = Cluster::tuned(sites, 1, forgetful);
     assert_eq!(cluster.parts(0).0.seek_without(&["2".into()]).err(), Some(Indispensable::Level));
     cluster.raise();
     let (west, laptop) = link(&mut cluster, 0, 1);
@@ -44,16 +44,54 @@ fn after_a_long_cut() -> (Cluster, usize) {
     cluster.edit(laptop, set("A.x", 7));
     cluster.run(SECOND);
     cluster.save(west, remove("ab"));
-    for step in 1..=600 {
-        cluster.save(west, set("C.x", step));
+    work_on(&mut cluster, 600);
+    (cluster, laptop)
+}
+
+fn work_on(cluster: &mut Cluster, steps: i64) {
+    for step in 1..=steps {
+        cluster.save(0, set("C.x", step));
         cluster.run(SECOND / 5);
     }
-    (cluster, laptop)
+}
+
+fn has_waypoint(cluster: &Cluster, server: usize) -> bool {
+    let mut files = std::fs::read_dir(cluster.nodes[server].dir.path()).unwrap().map(Result::unwrap);
+    files.any(|file| file.file_name().to_string_lossy().starts_with("blob.interim-"))
+}
+
+#[test]
+fn a_server_that_starts_during_a_cut_goes_on_from_its_waypoint_and_gives_the_same_answers() {
+    let (mut cluster, laptop) = after_a_long_cut(5);
+    work_on(&mut cluster, 100);
+    cluster.crash(1);
+    cluster.start(1);
+    let most_batches = std::cell::Cell::new(0);
+    let until_us = cluster.now_us + 10 * SECOND;
+    cluster.until("it has had time", |it| {
+        most_batches.set(most_batches.get().max(it.status(1).interim_lag_batches));
+        it.now_us > until_us
+    });
+    assert!((1..100).contains(&most_batches.get()), "it worked through {most_batches:?}");
+    cluster.nodes[1].stalled = Some(Lane::Archive);
+    let [one, other] = [0, 1].map(|server| without_the_east(&mut cluster, server).digest());
+    assert_eq!(one, other);
+
+    // An edit from before its memory has it begin again, as ever.
+    cluster.nodes[1].stalled = None;
+    cluster.connect(laptop, 1);
+    cluster.run(5 * SECOND);
+    let [one, other] = [0, 1].map(|server| without_the_east(&mut cluster, server));
+    assert_eq!((other.get("B.x"), other.digest()), (one.get("A.x"), one.digest()));
+    assert!(has_waypoint(&cluster, 1));
+    cluster.cut.clear();
+    cluster.assert_agreed(&[0, laptop]);
+    assert!(!has_waypoint(&cluster, 0) && !has_waypoint(&cluster, 1));
 }
 
 #[test]
 fn an_answer_after_a_long_cut_reads_nothing_from_the_disk() {
-    let (mut cluster, _) = after_a_long_cut();
+    let (mut cluster, _) = after_a_long_cut(3);
     cluster.nodes[0].stalled = Some(Lane::Archive);
     let layout = without_the_east(&mut cluster, 0);
     assert_eq!(layout.get("C.x"), cluster.copies[0].layout.get("C.x"));
@@ -61,7 +99,7 @@ fn an_answer_after_a_long_cut_reads_nothing_from_the_disk() {
 
 #[test]
 fn an_edit_from_before_an_interims_memory_takes_its_place() {
-    let (mut cluster, laptop) = after_a_long_cut();
+    let (mut cluster, laptop) = after_a_long_cut(3);
     assert_eq!(without_the_east(&mut cluster, 0).get("B.x"), Some(Value::Number(0)));
     cluster.connect(laptop, 1);
     cluster.run(5 * SECOND);

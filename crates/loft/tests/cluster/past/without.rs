@@ -227,3 +227,40 @@ fn a_release_without_a_dead_site_of_six_names_the_unseen_work() {
     eventually("the return is worked out", || !outcome().is_null());
     assert_eq!(outcome()["shapes"], json!(["A", "B", "C"]), "the unseen edit has pulled C along");
 }
+
+#[test]
+fn unseen_work_that_is_in_files_is_named_by_a_release_and_shows_once_the_site_is_back() {
+    let mut cluster = Cluster::start(&["--servers", "1", "--allow-faults"]);
+    let (mut a, mut copy) = (copy_at(&cluster, "a"), cluster.copy("c"));
+    ["A", "B", "C"].into_iter().for_each(|shape| copy.save_box(shape, 0));
+    copy.sync();
+    a.sync();
+    cut_off(&cluster, "c", &["a", "b"]);
+    eventually("c is away", || cluster.status_of("a-1")["server"]["absent"] == json!(["c"]));
+    copy.save(set("A.x", 1));
+    cluster.kill("c-1");
+    let noise = || String::from_iter((0..300).map(|_| format!("{:032x}", rand::random::<u128>())));
+    let steps = (1..=300).map(|step| json!({"op": "set", "values": {"B.x": step, "B.note": noise()}}));
+    let ids = Vec::from_iter(steps.map(|step| copy.edit(step)));
+    ids.iter().for_each(|id| copy.wait_until_saved(id));
+    drop(copy);
+
+    // So large an edit is followed by a checkpoint.
+    let notes = (0..450).map(|it| json!({"op": "set", "values": {format!("C.note{it}"): noise()}}));
+    a.save(
+        json!({"op": "batch", "edits": Vec::from_iter(notes.chain([json!({"op": "delete", "shape": "C"})]))}),
+    );
+    let has_files = |cluster: &Cluster, server| {
+        let mut files = fs::read_dir(cluster.folder(server)).unwrap().flatten();
+        files.any(|file| file.file_name().to_string_lossy().starts_with("blob.unseen-"))
+    };
+    eventually("they are filed", || has_files(&cluster, "a-1") && has_files(&cluster, "b-1"));
+    let release = json_of(&cluster, "release create r1 --without c");
+    assert_eq!(release["unseen"], json!([{"user": "admin", "edits": 300, "shapes": ["B"], "more": 0}]));
+
+    cluster.cut(&[]);
+    cluster.restart("c-1");
+    eventually("c is back", || cluster.status_of("a-1")["server"]["absent"] == json!([]));
+    assert_eq!(a.sync().get("B.x"), 300);
+    eventually("the files have gone", || ["a-1", "b-1", "c-1"].iter().all(|it| !has_files(&cluster, it)));
+}
