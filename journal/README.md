@@ -86,6 +86,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Settling a long cut](settling-a-long-cut.md)
 - [Deposits behind the steps of a long cut](deposits-behind-the-steps.md)
 - [A day of deposits](a-day-of-deposits.md)
+- [Deposits on disk](deposits-on-disk.md)
 - [A way back from a lost site](a-way-back.md)
 - [One way to fetch](one-way-to-fetch.md)
 - [Routes below the protocol](routes-below-the-protocol.md)

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use loft_layout::Edit;
 use loft_store::Handle;
-use loft_wire::{Last, Position, StreamId, Vector};
+use loft_wire::{Last, Position, StreamId, Vector, Writers};
 use serde::{Deserialize, Serialize};
 
 use crate::CopyId;
@@ -191,6 +191,11 @@ impl Deposit {
         lasts
             .map(|(writer, edit)| (writer, Last::of(edit.seq, time_of(&edit.bytes), &edit.bytes)))
             .chain(filed.into_iter().flatten().map(|(&writer, &last)| (writer, last)))
+    }
+
+    /// Whether its first edit of some writer may be among those that are shown.
+    pub(crate) fn may_repeat(&self, shown: &Writers) -> bool {
+        self.lasts().any(|(writer, last)| last.seq < shown.last(writer).seq + self.count() as u64)
     }
 
     fn has_edit_by(&self, writer: u64) -> bool {

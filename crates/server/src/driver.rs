@@ -93,6 +93,8 @@ pub enum Notice {
     FiledDeposits,
     /// It has copied such a file for a patch.
     CopiedDeposits,
+    /// Its interim goes on from where an earlier run had stored it.
+    ResumedInterim,
     /// The last checkpoint or the log could not be read, for this reason, so the next is written without a scrub.
     Unscrubbed(String),
     /// The log was trimmed.
@@ -206,6 +208,7 @@ impl fmt::Display for Notice {
             Notice::Checkpointed => write!(f, "wrote a checkpoint"),
             Notice::FiledDeposits => write!(f, "moved unseen edits to files"),
             Notice::CopiedDeposits => write!(f, "copied a file of unseen edits from a peer"),
+            Notice::ResumedInterim => write!(f, "took up its answer without the absent sites from its disk"),
             Notice::PackedLog => write!(f, "packed a segment of the log, which settlement holds up"),
             Notice::Trimmed { forced: false } => write!(f, "trimmed the log"),
             Notice::Trimmed { forced: true } => write!(f, "trimmed the log early, for the disk budget"),

@@ -182,6 +182,7 @@ fn path(notice: &Notice) -> Option<&'static str> {
         Notice::Checkpointed => "wrote a checkpoint",
         Notice::FiledDeposits => "filed deposits",
         Notice::CopiedDeposits => "copied deposits from a peer",
+        Notice::ResumedInterim => "resumed an interim",
         Notice::PackedLog => "packed the log",
         Notice::Trimmed { forced: false } => "trimmed the log",
         Notice::Trimmed { forced: true } => "trimmed the log early for the disk budget",

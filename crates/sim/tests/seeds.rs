@@ -39,6 +39,7 @@ const PATHS: &[&str] = &[
     "copied history from a peer",
     "copied past edits from a peer",
     "corrected a keep",
+    "filed deposits",
     "filled a gap",
     "listed a sealed stream again",
     "merged a peer's patch",

@@ -212,6 +212,7 @@ pub(crate) fn has_due_deposit_in(cx: &Context, batches: &Vector) -> bool {
 }
 
 /// For each queue, its first deposits, if they lack nothing. Short lots come first, so that a long one delays nobody else's.
+/// Next are those with edits that have come by another way, while their fingerprints can still show that they are the same.
 fn ready_lots(cx: &Context) -> Vec<Lot<'_>> {
     let deposits = &cx.replica.ledger().deposits;
     let is_ready = |&(at, deposit): &(Position, &Arc<Deposit>)| {
@@ -227,9 +228,10 @@ fn ready_lots(cx: &Context) -> Vec<Lot<'_>> {
             load.has_room(cx).then(|| load.add(it.count(), it.plain_bytes())).is_some()
         };
         let lot = Lot::from_iter(queue.take_while(is_ready).take_while(fits));
-        lots.push((load.has_room(cx), lot));
+        let is_repeated = |(_, it): &(Position, &Arc<Deposit>)| it.may_repeat(&cx.replica.ledger().writers);
+        lots.push(((!load.has_room(cx), !lot.first().is_some_and(is_repeated)), lot));
     }
-    lots.sort_by_key(|(is_short, _)| !is_short);
+    lots.sort_by_key(|(rank, _)| *rank);
     lots.into_iter().map(|(_, lot)| lot).collect()
 }
 

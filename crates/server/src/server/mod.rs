@@ -403,6 +403,7 @@ impl Server {
                 self.interim.heard(standing, is_answer);
                 self.is_rebuild_due |= is_answer;
             }
+            Finished::InterimResumed => cx.notice(Notice::ResumedInterim),
             Finished::Exported(loan) => self.supply.trailing_made(cx, loan),
         }
     }

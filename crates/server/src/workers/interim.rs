@@ -137,8 +137,8 @@ impl Keeper {
         Self { pace, window_bytes, stride_batches, waypoint_edits, has_room: true, ..Self::default() }
     }
 
-    /// Goes on from an earlier run's waypoint, if there is one for this trailing copy.
-    pub fn resume(&mut self, Base { trailing, place, record }: Base, folder: &Handle) {
+    /// Goes on from an earlier run's waypoint, if there is one for this trailing copy. Says whether there is.
+    pub fn resume(&mut self, Base { trailing, place, record }: Base, folder: &Handle) -> bool {
         let read = |name: &str| folder.read_blob(&format!("{PREFIX}{name}")).ok().flatten();
         self.has_waypoint = true;
         self.run = read(&waypoint_name(place)).and_then(|bytes| {
@@ -146,6 +146,7 @@ impl Keeper {
             let forecast = Forecast::resume(trailing, record, &checkpoint, read)?.at_pace(self.pace);
             Some(Run { read_us, ..Run::new(forecast, given.clone(), given) })
         });
+        self.run.is_some()
     }
 
     /// Writes a waypoint if one is due, and returns the names of its blobs. The trailing copy must be saved next.

@@ -260,6 +260,7 @@ pub(crate) enum Finished {
         standing: Standing,
         is_answer: bool,
     },
+    InterimResumed,
     Exported(Arc<Loan>),
     Page {
         copy: CopyId,

@@ -250,7 +250,7 @@ impl Settler {
     pub fn run(&mut self, task: TrailingTask, results: &mut Vec<Finished>) -> Result<(), Failure> {
         if !std::mem::replace(&mut self.has_run, true) {
             let base = Base { trailing: &self.trailing, place: &self.place, record: &self.record };
-            self.interim.resume(base, &self.folder);
+            results.extend(self.interim.resume(base, &self.folder).then_some(Finished::InterimResumed));
         }
         match task {
             TrailingTask::Export => {

@@ -405,3 +405,19 @@ fn a_copy_with_a_long_backlog_goes_on_depositing_until_that_is_released() {
     let reader = cluster.open(8);
     assert!(cluster.copies[reader].get(&format!("S{copy}.x")) > Some(280));
 }
+
+/// Servers remember only the last 130,000 edits' fingerprints. A later repeat would hold up verdicts for an audit.
+#[test]
+fn deposits_whose_edits_have_been_sent_again_are_released_before_other_backlogs() {
+    for again in 0..3 {
+        let (mut cluster, copies) = after_a_long_day(3);
+        (0..3).for_each(|server| cluster.start(server));
+        cluster.until("the release has begun", |it| it.status(8).unseen_edits < 900);
+        cluster.connect(copies[again], 8);
+        let writer = cluster.copies[copies[again]].writer;
+        cluster.until("its own are out", |it| {
+            it.server(8).deposits().edits().all(|it| it.unwrap().writer != writer)
+        });
+        assert!(cluster.status(8).unseen_edits > 200, "{}", cluster.status(8).unseen_edits);
+    }
+}

@@ -1,0 +1,35 @@
+# Deposits on disk
+
+**The problem.** [Packed](a-day-of-deposits.md), a day of a site's deposits is 300 MiB. That was in every server's memory, in each checkpoint and in each patch, and again in the trailing copy while the cut at the end put its stragglers aside.
+
+**The rule.** A checkpoint first moves its deposits' edits to files of about 1 MiB, which are named by their contents. The ledger keeps an entry for each run of a queue. Nothing that is stored names a file that its folder lacks.
+
+| option | why not, or why |
+|---|---|
+| Map a file into memory, under the same bytes | The process would look smaller, and checkpoints and patches would not be |
+| An index into the log | A server that is patched has no log of them |
+| Files, which a patch carries inside it | Each patch would again be 300 MiB, at both ends |
+| Have every server make the same files, so that any can supply them | Merging would become part of the protocol, and a patch cuts a queue anywhere |
+| **Files, which a patch names, and which are fetched before it is merged** | Built. Whoever holds a patch then holds its deposits, as before, so hand-overs and refills need no new rule. It uses the search that fetches volumes |
+
+Filing at a checkpoint needs no timer or state of its own. A deposit takes far more in the log than packed, so the 64 MiB between two checkpoints leave a few MiB in memory. It also says when a file may go: after the next checkpoint that does not name it.
+
+**One merge does two jobs.** A patch used to replace a whole queue if its maker was ahead in that stream, and the taker would then have needed all of the maker's files. Now a ledger keeps its own deposits, and takes only those beyond its batches.
+The same function, with the sides swapped, puts a checkpoint's filed deposits in place of the live ledger's, though more have come and some have been released meanwhile.
+
+**A release in the middle of a file** only raises the entry's first batch, since the server's thread may not read. Its count of edits is then in proportion, so the metric can be off by part of one run while a backlog is released.
+
+**What I nearly missed.** A pack could not be opened beyond 1 MiB, which merging never reached and one large edit does. A backup reads deposits long after it has taken them, so it holds a lease on their files. And naming the unseen work for a `--without` ran on the live lane, where millions of edits would have held up that server.
+
+The stragglers of a cut go to files in the same way, and are read back as their time comes. An interim keeps its own packed, where it had two plain copies of each.
+
+## Why verdicts waited at the return
+
+They had waited 23 s once. With 600,000 edits of 20 people it came again at the first try: 36 s, while saving and seeing took under 0.4.
+My guess was a queue at the judge, since the pace of a release heeds only what sites show. The logs said otherwise: the wait began with a doubt, near the end of the release, and ended when the arbiter had rebuilt its layout from all 600,000 edits.
+
+TRACE
+
+## Figures
+
+FIGURES
