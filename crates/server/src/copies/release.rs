@@ -2,7 +2,8 @@
 //!
 //! A deposit is due once all that it rests on is visible. The server that saved it goes first. Others follow in turn, and an
 //! edit that two release is a resent one. After a large release, its server is the **keeper** for a moment, and alone releases
-//! all that is due. It keeps to a pace, and waits for the other sites to show what it has released.
+//! all that is due. A backlog goes by the roster's order and by longer turns, so that servers do not begin on it together.
+//! It keeps to a pace, and waits for the other sites to show what it has released.
 //!
 //! No edit is ever left out. What a deposit lacks once every site has answered is lost, or was made up. An **orphan** follows
 //! or names such an edit, and is applied as if what that made had been deleted. A copy may yet bring the lost edit, and then
@@ -26,6 +27,11 @@ use crate::workers::ArchiveTask;
 
 /// Nothing is added to a release of this size.
 const RELEASE_BYTES: usize = 256 << 10;
+
+/// The keeper stays one, and a turn at a backlog lasts, for so many request timeouts.
+const KEEPER_TIMEOUTS: u64 = 4;
+/// A backlog takes more releases than this.
+const BACKLOG_RELEASES: usize = 8;
 
 /// Deposits that are released together.
 type Lot<'a> = Vec<(Position, &'a Arc<Deposit>)>;
@@ -60,7 +66,8 @@ impl Releaser {
             return *self = Self::default();
         }
         self.inquire(cx);
-        self.keeper.take_if(|(_, shown_us)| cx.since(*shown_us) > 4 * cx.config.request_timeout_us);
+        self.keeper
+            .take_if(|(_, shown_us)| cx.since(*shown_us) > KEEPER_TIMEOUTS * cx.config.request_timeout_us);
         if self.keeper.is_some_and(|(server, _)| server != cx.config.me) {
             (self.due_us, self.slips, self.edits) = Default::default();
             return;
@@ -143,12 +150,17 @@ impl Releaser {
     fn take_due(&mut self, cx: &Context) {
         let (mut taken, mut load) = (Lot::new(), Load::default());
         let earlier = std::mem::take(&mut self.due_us);
+        let is_backlog = cx.replica.ledger().deposits.count() > BACKLOG_RELEASES * cx.config.release_edits;
         for lot in bereaved_lot(cx, &self.complete).map_or_else(|| ready_lots(cx), |lot| vec![lot]) {
             let Some(first) = lot.first().map(|(at, it)| (it.account, *at)) else { continue };
             let since_us = earlier.get(&first).copied().unwrap_or(cx.now_us());
             self.due_us.insert(first, since_us);
-            let is_own = self.keeper.is_some() || usize::from(first.1.stream.server) == cx.config.me;
-            let turns = if is_own { 0 } else { turn(cx) };
+            let turns = match self.keeper {
+                Some(_) => 0,
+                None if is_backlog && !Load::of(&lot).has_room(cx) => (turn(cx) - 1) * KEEPER_TIMEOUTS,
+                None if usize::from(first.1.stream.server) == cx.config.me => 0,
+                None => turn(cx),
+            };
             if cx.since(since_us) >= turns * cx.config.request_timeout_us && load.has_room(cx) {
                 lot.iter().for_each(|(_, it)| load.add(it.count(), it.plain_bytes()));
                 taken.extend(lot);
@@ -193,6 +205,12 @@ struct Load {
 }
 
 impl Load {
+    fn of(lot: &Lot) -> Self {
+        let mut load = Self::default();
+        lot.iter().for_each(|(_, it)| load.add(it.count(), it.plain_bytes()));
+        load
+    }
+
     fn has_room(&self, cx: &Context) -> bool {
         self.edits < cx.config.release_edits && self.size_bytes < RELEASE_BYTES
     }

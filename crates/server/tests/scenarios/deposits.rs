@@ -418,6 +418,18 @@ fn deposits_whose_edits_have_been_sent_again_are_released_before_other_backlogs(
         cluster.until("its own are out", |it| {
             it.server(8).deposits().edits().all(|it| it.unwrap().writer != writer)
         });
-        assert!(cluster.status(8).unseen_edits > 200, "{}", cluster.status(8).unseen_edits);
+        assert!(cluster.status(8).unseen_edits > 250, "{}", cluster.status(8).unseen_edits);
     }
+}
+
+#[test]
+fn one_server_releases_a_backlog_from_its_first_edit_though_the_sites_are_far_apart() {
+    let (mut cluster, _) = after_a_long_day(3);
+    let shown = |cluster: &Cluster| Vec::from_iter(cluster.status(4).visible.iter());
+    let before = shown(&cluster);
+    cluster.wan_us = SECOND / 5;
+    (0..3).for_each(|server| cluster.start(server));
+    cluster.until("most are released", |it| it.status(4).unseen_edits < 400);
+    let is_new = |at: &loft_wire::Position| at.stream.server >= 3 && !before.contains(at);
+    assert!(shown(&cluster).into_iter().filter(is_new).count() <= 1, "{before:?} {:?}", shown(&cluster));
 }

@@ -246,7 +246,8 @@ fn unseen_work_that_is_in_files_is_named_by_a_release_and_shows_once_the_site_is
     drop(copy);
 
     // So large an edit is followed by a checkpoint.
-    let notes = (0..450).map(|it| json!({"op": "set", "values": {format!("C.note{it}"): noise()}}));
+    let notes = (0..450)
+        .map(|it| json!({"op": "set", "values": {format!("{}.note{it}", ["A", "C"][it % 2]): noise()}}));
     a.save(
         json!({"op": "batch", "edits": Vec::from_iter(notes.chain([json!({"op": "delete", "shape": "C"})]))}),
     );
