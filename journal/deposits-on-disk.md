@@ -28,8 +28,16 @@ The stragglers of a cut go to files in the same way, and are read back as their 
 They had waited 23 s once. With 600,000 edits of 20 people it came again at the first try: 36 s, while saving and seeing took under 0.4.
 My guess was a queue at the judge, since the pace of a release heeds only what sites show. The logs said otherwise: the wait began with a doubt, near the end of the release, and ended when the arbiter had rebuilt its layout from all 600,000 edits.
 
-TRACE
+A second run printed each edit that a release had though it was shown already. There were many. A copy that changes servers deposits its last few edits twice, in two queues, and queues were released one after another. Servers keep the fingerprints of only 130,000 edits, which is 7 s of a release, so a later repeat cannot be told from a fork.
+I did not catch that in the run that waited, so this is the likely cause and not a proven one.
 
-## Figures
+| option | |
+|---|---|
+| Drop an edit whose number is shown | It may be a clone's, and is saved |
+| Keep fingerprints for the whole release | 16 bytes an edit, which is more than the edits take |
+| Release all queues by time | It cures these repeats, but not a copy that sends all again. Everybody would wait for news until the very end |
+| **A queue goes next if its first edits may be shown already** | Built. They are then still known, and are left out |
 
-FIGURES
+The same run showed several servers releasing the same edits in the first seconds, while the others waited up to 5.8 s. Each began with its own deposits, and the rest took their turns 300 ms apart, sooner than a keeper could be heard of. A backlog now goes by the roster's order alone, with turns of 1.2 s.
+
+A true doubt still costs a rebuild from the last cut, and verdicts wait for that.

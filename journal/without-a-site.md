@@ -64,6 +64,38 @@ The development build on 32 cores at a load of 140 to 320, so these say only tha
 Both releases in the cut were of a part, among drags that kept making problems, which a release waits for. A server with an interim held about 0.4 GB more than the one that was cut off. After the heal all 1.6 million edits had one digest.
 With six sites of three and a small layout, a release took 2.5 s, and papers 1.2 to 2.4. A command named the absent site after 1.1 s. An hour's cut, and an idle machine, were not tried.
 
+## After an hour
+
+A full ship had 7.2 million edits in a cut, which is an hour of two sites' peak, played in 15 minutes. This is the development build at a load of 100 to 160, where a command's threads give way to all others. So the figures to trust are processor seconds at the server that was asked, with nobody editing.
+
+| | at the start of a cut | after the hour | elapsed, after the hour |
+|---|--:|--:|--:|
+| `problems` | 3.8 | 3.6, 5.1 | 3.3, 2.9 |
+| `bom` | 6.5 | 3.5 | 2.8 |
+| `export` | 0.6 | 2.1 | 4.0 |
+| `freeze` | | 1.1 | 1.6 |
+| `backup create` | 1.9 | 4.1 | 6.2 |
+| `release create` | 13.1 | 13.2, 15.7, 17.7, 13.6 | 14, 30, 12, 19 |
+
+The interim's part is under a second in each. A release costs what it does with no cut: by a profile, over half is the problem list, which the leader works out twice, and a fifth the export's digest. Both are spread over all processors, and here got few. So 10 s for a release is not shown.
+One whose layout had problems took 62 s, and 42 of processor time, at a load of 130. It lists them a third time, and a slow release asks for a further point every 20 s. That is probably the 58 s above too.
+The first command of all took 30 s, since the interim had not kept up with four times the peak on that machine.
+
+## A start during the cut
+
+Working through that hour had taken a server's trailing lane 162 s, and a start lost it all.
+
+| option | why not, or why |
+|---|---|
+| Have commands ask another server | Built, by its lag in the status. But a release needs most of each site, and a rolling restart would leave none |
+| Take over a peer's interim | It would serve an empty disk too, and not a site that lost power. Not built |
+| **Store it after every 200,000 edits** | Built. Its volumes are written once each, and the rest is one more checkpoint, of 20 MB here |
+
+A stored interim has noted the rulings up to one, and is good only for a trailing copy at exactly that one. So it is named after the ruling, and the trailing copy is saved with it. That also spares the start a search of the whole log for rulings.
+After 3.9 million edits, which had taken the lane 120 s, a server was killed. Its next answer took the lane 4.6 s. The stored interim was 148 MB, and is dropped when the disk cannot spare that twice over.
+
+The start itself still reads the whole log to index it: 14 and 15 s of processor time in these two runs.
+
 ## What the simulator found
 
 Of the first 400 seeds, seven failed, all in the checker: it had never seen a layout in the middle of an import, and left out hidden checks.

@@ -232,7 +232,7 @@ fn a_release_without_a_dead_site_of_six_names_the_unseen_work() {
 fn unseen_work_that_is_in_files_is_named_by_a_release_and_shows_once_the_site_is_back() {
     let mut cluster = Cluster::start(&["--servers", "1", "--allow-faults"]);
     let (mut a, mut copy) = (copy_at(&cluster, "a"), cluster.copy("c"));
-    ["A", "B", "C"].into_iter().for_each(|shape| copy.save_box(shape, 0));
+    ["A", "B", "C", "D", "E"].into_iter().for_each(|shape| copy.save_box(shape, 0));
     copy.sync();
     a.sync();
     cut_off(&cluster, "c", &["a", "b"]);
@@ -245,11 +245,12 @@ fn unseen_work_that_is_in_files_is_named_by_a_release_and_shows_once_the_site_is
     ids.iter().for_each(|id| copy.wait_until_saved(id));
     drop(copy);
 
-    // So large an edit is followed by a checkpoint.
-    let notes = (0..450)
-        .map(|it| json!({"op": "set", "values": {format!("{}.note{it}", ["A", "C"][it % 2]): noise()}}));
+    // The verdict on so large an edit is followed by a checkpoint.
+    let notes = (0..900).map(
+        |it| json!({"op": "set", "values": {format!("{}.note{it}", ["A", "C", "D", "E"][it % 4]): noise()}}),
+    );
     a.save(
-        json!({"op": "batch", "edits": Vec::from_iter(notes.chain([json!({"op": "delete", "shape": "C"})]))}),
+        json!({"op": "batch", "edits": Vec::from_iter(notes.chain([json!({"op": "define", "constraint": "ca", "eq": "C.x = A.x"})]))}),
     );
     let has_files = |cluster: &Cluster, server| {
         let mut files = fs::read_dir(cluster.folder(server)).unwrap().flatten();
