@@ -41,3 +41,17 @@ I did not catch that in the run that waited, so this is the likely cause and not
 The same run showed several servers releasing the same edits in the first seconds, while the others waited up to 5.8 s. Each began with its own deposits, and the rest took their turns 300 ms apart, sooner than a keeper could be heard of. A backlog now goes by the roster's order alone, with turns of 1.2 s.
 
 A true doubt still costs a rebuild from the last cut, and verdicts wait for that.
+
+## Figures
+
+Three sites of three, 80 ms apart, as development builds on 32 crowded cores. A site is cut off and killed, 20 of its people drag at 3,000 edits a second, and it returns. The waits are the longest of two people at the other sites, in seconds. Each row is one run, and the load differs, so they do not measure the rules apart.
+
+| | edits | load average | saved | seen | verdict | a doubt |
+|---|--:|--:|--:|--:|--:|---|
+| before | 600,000 | 150 to 165 | 0.15 | 0.40 | 36 | yes |
+| repeats go first | 600,000 | 150 to 175 | 0.56 | 3.6 | 5.8 | no |
+| and one server begins | 800,000 | 70 to 90 | 0.15 | 0.60 | 0.58 | no |
+
+The last run ended 75 s after the return, before its `sync` had. Its live checkpoint had 0.1 MB, beside 1.7 MB of files. No day was run.
+
+**Left.** A `bom --without` there took 3 s of processor time, most of it to name the unseen work, so an hour of a site's deposits would take about 10. Each file could hold the few edits that name all of its shapes. That is not built, and a backup still unpacks all.
