@@ -64,7 +64,7 @@ fn print_delays(setting: Setting, troubles: &[Trouble]) -> io::Result<bool> {
     let (mut out, mut has_arrived) = (io::stdout().lock(), true);
     writeln!(
         out,
-        "trouble        p50 ms     p99   p99.9 slowest  packets/copy/s  bytes/copy/edit  saves/edit  disconnects  later p99  Mbit/s  packets/server/s  of them far  fsyncs/server/s"
+        "trouble        p50 ms     p99   p99.9 slowest  packets/copy/s  bytes/copy/edit  saves/edit  disconnects  later p99  Mbit/s  packets/server/s  of them far  fsyncs/server/s  queue ms"
     )?;
     for &trouble in troubles {
         let delays = measure(setting, trouble);
@@ -78,7 +78,7 @@ fn print_delays(setting: Setting, troubles: &[Trouble]) -> io::Result<bool> {
         write!(out, " {:>10.1} {:>7.2}", delays.later_within_us(990) as f64 / 1e3, delays.line_mbit)?;
         let [peer, far, syncs] = [delays.peer_packets, delays.far_packets, delays.syncs]
             .map(|count| count / setting.servers() as u64 / setting.seconds);
-        writeln!(out, " {peer:>17} {far:>12} {syncs:>16}")?;
+        writeln!(out, " {peer:>17} {far:>12} {syncs:>16} {:>9.1}", delays.queue_us as f64 / 1e3)?;
         has_arrived &= delays.within_us(1_000) < u64::MAX;
     }
     Ok(has_arrived)

@@ -13,6 +13,7 @@ const DIRECT: Setting = Setting {
     relays: 0,
     rate: 500,
     seconds: 4,
+    host_packets: None,
     single: false,
     feed_interval_per_copy_us: None,
     beat_us: 0,
@@ -78,6 +79,24 @@ fn edits_are_seen_in_time_though_most_of_a_site_dies() {
         let slowest_us = measure(Setting { sites, relays, ..DIRECT }, Trouble::SiteDown).within_us(1_000);
         assert!(slowest_us < 200 * MS, "with {relays} relays, {slowest_us} misses the target");
     }
+}
+
+/// A known wait: nodes pace the feed by their own guess, so the host's queue grows until its copies lose their connections.
+#[test]
+#[should_panic(expected = "misses the target")]
+fn copies_on_a_host_that_takes_few_packets_get_fewer_and_keep_up() {
+    let measured = |packets| {
+        measure(Setting { copies: 75, seconds: 1, host_packets: Some(packets), ..DIRECT }, Trouble::Calm)
+    };
+    let roomy = measured(100_000);
+    assert!(
+        roomy.within_us(990) < 55 * MS && roomy.queue_us > 0,
+        "{} {}",
+        roomy.within_us(990),
+        roomy.queue_us
+    );
+    let p99_us = measured(4_000).within_us(990);
+    assert!(p99_us < 80 * MS, "{p99_us} misses the target");
 }
 
 const PEAK: Setting = Setting { copies: 18, rate: 3_000, ..DIRECT };

@@ -80,6 +80,9 @@ pub struct Setting {
     /// How long to count for.
     #[arg(long, default_value_t = 5)]
     pub seconds: u64,
+    /// Put the first site's copies on one host, which then takes only so many packets a second, in and out together.
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
+    pub host_packets: Option<u64>,
     /// Give copies and relays no second connection.
     #[arg(long)]
     pub single: bool,
@@ -129,6 +132,8 @@ pub struct Delays {
     pub packets: u64,
     /// What those held.
     pub bytes: u64,
+    /// The longest that a packet of the second half waited for the host that takes only so many.
+    pub queue_us: u64,
     /// The edits in all batches, so one that was saved twice counts twice.
     pub saves: u64,
     /// How often a copy lost or left its first connection.
@@ -195,6 +200,7 @@ pub fn measure(setting: Setting, trouble: Trouble) -> Delays {
 
     let (mut dice, stop_us) = (Dice::new(1), START_US + setting.seconds * SECOND);
     let [before, after] = [stop_us.midpoint(START_US), stop_us].map(|end_us| {
+        run.paths.queue_us = 0;
         while run.paths.now_us() < end_us {
             run.edit(first + dice.index(setting.copies), run.paths.now_us() >= START_US);
             run.until(run.paths.now_us() + dice.within(0..=2 * SECOND / setting.rate));
@@ -208,6 +214,7 @@ pub fn measure(setting: Setting, trouble: Trouble) -> Delays {
     run.delays.backlog_us =
         run.travelling.values().map(|it| run.paths.now_us() - it.made_us).max().unwrap_or(0);
     (run.delays.packets, run.delays.bytes) = (run.paths.packets, run.paths.bytes);
+    run.delays.queue_us = run.paths.queue_us;
     while run.paths.now_us() < stop_us + END_US && (!run.travelling.is_empty() || run.away() > 0) {
         run.until(run.paths.now_us() + 100 * MS);
     }

@@ -53,6 +53,8 @@ struct Way {
     busy_until_us: u64,
     losses: u64,
     held_up: Vec<Vec<Bytes>>,
+    /// Whether a packet has gone this way since the last that went back.
+    is_unanswered: bool,
 }
 
 pub struct Paths {
@@ -67,6 +69,9 @@ pub struct Paths {
     peers_busy_us: BTreeMap<[usize; 2], u64>,
     round_trips_us: BTreeMap<[usize; 2], u64>,
     wan: Wan,
+    /// When the host that takes only so many packets will have taken those that wait.
+    host_busy_us: u64,
+    pub queue_us: u64,
     pub peer_packets: u64,
     pub far_packets: u64,
     pub syncs: u64,
@@ -92,6 +97,8 @@ impl Paths {
             peers_busy_us,
             round_trips_us,
             wan,
+            host_busy_us: 0,
+            queue_us: 0,
             peer_packets: 0,
             far_packets: 0,
             syncs: 0,
@@ -228,10 +235,24 @@ impl Paths {
     fn carry(&mut self, from: usize, connection: usize, frames: Vec<Bytes>) {
         let Connection { caller, callee, .. } = self.connections[connection];
         let to = caller + callee - from;
-        let due_us = self.now_us() + self.hop_us(from, to);
+        let due_us = self.now_us() + self.hop_us(from, to) + self.pass_host(from, connection);
         let way = &mut self.connections[connection].ways[usize::from(from == caller)];
         way.busy_until_us = due_us.max(way.busy_until_us);
         self.queue.at(way.busy_until_us, (to, Event::Packet(connection, frames)));
+    }
+
+    /// Returns a packet's wait at its copy's host. TCP answers every second packet by itself, which takes a turn there too.
+    fn pass_host(&mut self, from: usize, connection: usize) -> u64 {
+        let (now_us, Connection { caller, ways, .. }) = (self.now_us(), &mut self.connections[connection]);
+        let is_there = *caller >= self.first_copy && caller.is_multiple_of(self.setting.sites);
+        let Some(packets) = self.setting.host_packets.filter(|_| is_there) else { return 0 };
+        ways[usize::from(from != *caller)].is_unanswered = false;
+        let way = &mut ways[usize::from(from == *caller)];
+        way.is_unanswered = !way.is_unanswered;
+        let wait_us = self.host_busy_us.saturating_sub(now_us);
+        self.host_busy_us = now_us + wait_us + (2 - u64::from(way.is_unanswered)) * SECOND / packets;
+        self.queue_us = self.queue_us.max(wait_us);
+        wait_us
     }
 
     fn hop_us(&mut self, from: usize, to: usize) -> u64 {
