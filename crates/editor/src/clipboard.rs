@@ -14,7 +14,7 @@ use crate::bulk::MAX_HANDLED;
 use crate::explain::{Problem, describe};
 use crate::figure::{Symbol, axis_of};
 use crate::geometry::{AXES, Point, Rect};
-use crate::gesture::offset_of;
+use crate::gesture::{Originals, offset_of};
 use crate::history::{definition_of, shape_request};
 use crate::pins::{pins_of, relying_on};
 use crate::standards::{found, is_about_a_copy, lasting, only_reads_outside};
@@ -27,6 +27,16 @@ const MOST_NAMED: usize = 3;
 pub(crate) struct Copied {
     text: String,
     remark: Option<String>,
+}
+
+/// Where the shapes of a copy come from.
+#[derive(Clone, Copy, PartialEq)]
+enum Source {
+    Selection,
+    /// What this editor put on the clipboard.
+    OwnClip,
+    /// Its ids may be another layout's.
+    OtherClip,
 }
 
 /// A copy that is yet to be made.
@@ -159,9 +169,9 @@ impl Editor {
             return false;
         };
         let shift = Point::from_fn(|axis| self.camera.round(at[axis] - bounds.centre()[axis]));
-        let remark =
-            self.copied.as_ref().filter(|copied| copied.text == text).and_then(|it| it.remark.clone());
-        self.insert(host, "Paste", clip, shift, remark)
+        let copied = self.copied.as_ref().filter(|copied| copied.text == text);
+        let source = if copied.is_some() { Source::OwnClip } else { Source::OtherClip };
+        self.insert(host, source, clip, shift, copied.and_then(|it| it.remark.clone()))
     }
 
     /// Makes the edit that a server has worked out from a file, as one step of the history. It has seen no more than
@@ -199,13 +209,13 @@ impl Editor {
         }
         let shift = Point([self.camera.round(self.camera.length(24.0)); 2]);
         let (clip, remark) = (self.clip(host.layout()), self.left_out(host.layout()));
-        self.selection.len() > 0 && self.insert(host, "Duplicate", &clip, shift, remark)
+        self.selection.len() > 0 && self.insert(host, Source::Selection, &clip, shift, remark)
     }
 
     fn insert(
         &mut self,
         host: &mut impl Host,
-        label: &str,
+        source: Source,
         clip: &Request,
         shift: Point,
         remark: Option<String>,
@@ -218,8 +228,14 @@ impl Editor {
         let lacking = (left_out > 0).then(|| {
             format!("The copy lacks {} on what this layout does not have.", count(left_out, "rule"))
         });
-        let remark = [remark, lacking].into_iter().flatten().reduce(|one, other| format!("{one} {other}"));
-        self.put_down(host, label, requests, &names, remark)
+        let created = items(clip).iter().filter_map(|it| match it {
+            Request::Create { shape, .. } if source != Source::OtherClip => Some(shape.clone()),
+            _ => None,
+        });
+        let are_aimed = source != Source::Selection;
+        let originals = Originals { names: names.iter().cloned().zip(created).collect(), are_aimed };
+        let label = if are_aimed { "Paste" } else { "Duplicate" };
+        self.put_down(host, label, requests, (&names, &originals), both(remark, lacking))
     }
 
     /// What makes a clip's shapes anew, so far away.
@@ -297,7 +313,7 @@ impl Editor {
         host: &mut impl Host,
         label: &str,
         requests: Vec<Request>,
-        names: &[String],
+        (names, originals): (&[String], &Originals),
         remark: Option<String>,
     ) -> bool {
         let pasted = self.commit(host, label, &Request::Batch(requests));
@@ -306,12 +322,16 @@ impl Editor {
             self.history.reopen(label);
             let pasted = Vec::from_iter(self.selection.shapes(host.layout()).iter().map(|it| it.id()));
             self.renew_seats(host, &pasted);
-            self.seat_selection(host);
+            let unseated = self.seat_selection(host, originals);
             self.history.close(label);
-            self.trouble.remark = remark;
+            self.trouble.remark = both(remark, unseated);
         }
         pasted
     }
+}
+
+fn both(one: Option<String>, other: Option<String>) -> Option<String> {
+    [one, other].into_iter().flatten().reduce(|one, other| format!("{one} {other}"))
 }
 
 fn names_a_shape(field: &str) -> bool {

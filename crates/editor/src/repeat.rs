@@ -9,6 +9,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::bulk::MAX_HANDLED;
 use crate::geometry::Point;
+use crate::gesture::Originals;
 use crate::length::parse_length;
 use crate::{Editor, Host, Solo, count, items};
 
@@ -91,7 +92,7 @@ impl Repeat {
         editor.layout_reloaded(&host.layout);
         let (requests, copies, remark) = editor.copies(&mut host, self.copies, self.pitch);
         host.rehearse(&Request::Batch(requests.clone())).map_err(|it| Refusal { item: None, ..it })?;
-        if !editor.put_down(&mut host, "Repeat", requests, &names_in(&copies), None) {
+        if !editor.put_down_repeats(&mut host, requests, &copies, remark) {
             return Err(Refusal::new(Reason::Limit, "that is too much for one edit: make fewer copies"));
         }
         let edits = host.requests.unwrap_or_default();
@@ -99,13 +100,9 @@ impl Repeat {
         Ok(Repeated {
             request: Request::Batch(items.cloned().collect()),
             copies,
-            left_out: Vec::from_iter(remark),
+            left_out: Vec::from_iter(editor.trouble.remark),
         })
     }
-}
-
-fn names_in(copies: &Copies) -> Vec<String> {
-    copies.iter().flat_map(|it| it.values().cloned()).collect()
 }
 
 impl Editor {
@@ -120,10 +117,23 @@ impl Editor {
         match pitch.and_then(|pitch| check(copies, pitch, self.selection.len()).map(|()| pitch)) {
             Ok(pitch) => {
                 let (requests, copies, remark) = self.copies(host, copies, pitch);
-                self.put_down(host, "Repeat", requests, &names_in(&copies), remark)
+                self.put_down_repeats(host, requests, &copies, remark)
             }
             Err(message) => self.commit_parsed(host, "", Err(message)),
         }
+    }
+
+    fn put_down_repeats(
+        &mut self,
+        host: &mut impl Host,
+        requests: Vec<Request>,
+        copies: &Copies,
+        remark: Option<String>,
+    ) -> bool {
+        let pairs = copies.iter().flatten().map(|(original, copy)| (copy.clone(), original.clone()));
+        let names = Vec::from_iter(pairs.clone().map(|it| it.0));
+        let originals = Originals { names: pairs.collect(), are_aimed: false };
+        self.put_down(host, "Repeat", requests, (&names, &originals), remark)
     }
 
     /// What makes so many copies of the selection, their ids, and a remark on what they lack.

@@ -117,13 +117,16 @@ impl Plant<'_> {
     pub(crate) fn keep_level_with(self, fitting: u32, tied: &[u32], pipes: &mut Vec<u32>) {
         if self.has_heights()
             && !pipes.is_empty()
-            && let Some(([x, y], z)) = self.spot(Part::fitting(fitting)).zip(self.height_of(fitting, tied))
+            && let Some((at, z)) = self.spot(Part::fitting(fitting)).zip(self.height_of(fitting, tied))
         {
-            let is_clear = |pipe, run: Run| {
-                run.height_at([x, y]).is_some_and(|own| (own - z).abs() > self.radius(pipe) + ROUNDING)
-            };
-            pipes.retain(|&pipe| !self.run(pipe).is_some_and(|run| is_clear(pipe, run)));
+            pipes.retain(|&pipe| !self.passes_clear_of(pipe, at, z));
         }
+    }
+
+    /// Whether a pipe's bore is all above or below a height at a point.
+    pub(crate) fn passes_clear_of(self, pipe: u32, at: Point, z: i64) -> bool {
+        let own = self.run(pipe).and_then(|run| run.height_at(at));
+        own.is_some_and(|own| (own - z).abs() > self.radius(pipe) + ROUNDING)
     }
 
     /// Whether two pipes that the drawing has at one point are more than so far above each other there.

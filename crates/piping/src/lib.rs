@@ -207,8 +207,8 @@ pub trait ShapePiping<'a> {
     /// Whether it is a fitting that differs from its mirror image, as a check valve does.
     fn is_one_way(&self) -> bool;
 
-    /// Whether a fitting is on another deck than a pipe, and is not tied to it.
-    fn is_off_deck_of(&self, pipe: ShapeView) -> bool;
+    /// Whether a pipe would pass over or under this fitting or pipe at a point, by their decks or heights, and is not joined to it.
+    fn is_clear_of(&self, pipe: ShapeView, at: [i64; 2]) -> bool;
 }
 
 impl<'a> ShapePiping<'a> for ShapeView<'a> {
@@ -305,9 +305,17 @@ impl<'a> ShapePiping<'a> for ShapeView<'a> {
         Plant::of(self.layout()).is_one_way(self.slot())
     }
 
-    fn is_off_deck_of(&self, pipe: ShapeView) -> bool {
-        let plant = Plant::of(self.layout());
-        let tied = plant.pipes_of(self.slot());
-        !tied.contains(&pipe.slot()) && plant.is_on_another_deck(pipe.slot(), self.slot(), &tied)
+    fn is_clear_of(&self, pipe: ShapeView, at: [i64; 2]) -> bool {
+        let (plant, own, pipe) = (Plant::of(self.layout()), self.slot(), pipe.slot());
+        if self.kind() == loft_layout::raw::PIPE_KIND {
+            let is_joined = |one, other| plant.parts_of(one).any(|end| plant.is_joined_to(end, other));
+            let reach = plant.radius(own).max(plant.radius(pipe));
+            return (plant.decks_differ(own, pipe) || plant.are_stacked([own, pipe], at, reach))
+                && !(is_joined(own, pipe) || is_joined(pipe, own));
+        }
+        let tied = plant.pipes_of(own);
+        let passes = || plant.height_of(own, &tied).is_some_and(|z| plant.passes_clear_of(pipe, at, z));
+        !tied.contains(&pipe)
+            && (plant.is_on_another_deck(pipe, own, &tied) || plant.has_heights() && passes())
     }
 }

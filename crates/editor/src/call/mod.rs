@@ -175,7 +175,7 @@ calls! { |editor, host, layout|
     Nudge(delta: Point, repeat: bool) -> () = editor.nudge(host, delta, repeat);
     Placement(kind: Symbol, from: Point, to: Point) -> Placement = {
         let (Figure { from, to, .. }, seat) = editor.placement(layout, kind, [from, to]);
-        Placement { from, to, colour: seat.map(|seat| Figure::of(layout, seat.pipe).colour) }
+        Placement { from, to, colour: seat.ok().flatten().map(|seat| Figure::of(layout, seat.pipe).colour) }
     };
     Place(kind: Symbol, from: Point, to: Point, #[serde(default)] system: String) -> bool =
         editor.place(host, kind, [from, to], &system);

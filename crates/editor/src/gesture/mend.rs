@@ -46,7 +46,8 @@ impl Editor {
     pub(crate) fn tying(&self, layout: &Layout, end: EndView, formula: Rule) -> Option<(String, Vec<Tie>)> {
         let (own, figure) = (end.shape(), Figure::of(layout, end.shape()));
         let Some(last) = end.is_last() else {
-            let seat = self.seat_under(layout, own, |_| true).filter(|seat| end.touches(seat.pipe))?;
+            let seat =
+                self.seat_under(layout, [own; 2], |_| true).ok()?.filter(|seat| end.touches(seat.pipe))?;
             return Some((seat.pipe.name().into(), seat.taking(layout, own, formula)));
         };
         let at = if last { figure.to } else { figure.from };

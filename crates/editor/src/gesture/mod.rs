@@ -10,6 +10,7 @@ mod ports;
 mod resize;
 mod route;
 mod snap;
+mod stack;
 mod translate;
 
 use loft_layout::{AttributeView, Field, Id, Layout, Placed, Request, ShapeView, Value};
@@ -22,6 +23,7 @@ pub use self::resize::Handle;
 use self::resize::Resize;
 pub use self::route::Route;
 use self::snap::{Guide, Snapper};
+pub(crate) use self::stack::Originals;
 pub use self::translate::Translation;
 use crate::explain::Problem;
 use crate::geometry::{AXES, Point};
@@ -240,7 +242,8 @@ impl Editor {
         } else if let Some(Drag { motion: Motion::Translate(_), made, .. }) = &self.drag
             && *made != Point::default()
         {
-            self.seat_selection(host);
+            let remark = self.seat_selection(host, &Originals { are_aimed: true, ..Originals::default() });
+            self.trouble.remark = remark.or(self.trouble.remark.take());
         }
         self.end_drag();
     }

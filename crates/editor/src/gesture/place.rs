@@ -4,6 +4,7 @@ use loft_layout::{AttributeView, Id, Layout, Request, ShapeView, Value, attribut
 use loft_piping::{ROUNDING, ShapePiping, TURNED_ROUND};
 
 use super::ports::is_tied;
+use super::stack::{Originals, Unsure, pick, unseated};
 use crate::explain::Problem;
 use crate::facing::{catching_up, in_line};
 use crate::figure::{Figure, SYSTEM, Symbol, axis_of, end_field, number, term, text};
@@ -122,21 +123,21 @@ impl Editor {
         layout: &'a Layout,
         symbol: Symbol,
         [from, to]: [Point; 2],
-    ) -> (Figure, Option<Berth<'a>>) {
+    ) -> (Figure, Result<Option<Berth<'a>>, Unsure>) {
         let round = |point: Point| Point::from_fn(|axis| self.camera.round(point[axis]));
         let figure = |Rect { min, max }| Figure { symbol, ..Figure::pipe(min, max) };
         let across = (to - from).major_axis().other();
         let end = if symbol == Symbol::Frame { to.with(across, from[across]) } else { to };
         let drawn = Rect::between(round(from), round(end));
-        let seat = self.seat(layout, symbol, Rect::between(from, to).centre(), |_| true);
-        let usual = symbol.catalogue().2;
-        let size = match &seat {
-            None if from != to => return (figure(drawn), None),
+        let seat = self.seat(layout, symbol, Rect::between(from, to).centre(), None, |_| true);
+        let (usual, berth) = (symbol.catalogue().2, seat.as_ref().ok().and_then(Option::as_ref));
+        let size = match berth {
+            None if from != to => return (figure(drawn), seat),
             Some(_) if from != to => drawn.size(),
             Some(Berth { along: Axis::Y, .. }) => Point([usual.0[1], usual.0[0]]),
             _ => usual,
         };
-        let seated = seat.as_ref().map(|seat| seat.figure_for(layout, symbol, drawn.centre(), size));
+        let seated = berth.map(|seat| seat.figure_for(layout, symbol, drawn.centre(), size));
         (seated.unwrap_or_else(|| figure(centred(drawn.centre(), size))), seat)
     }
 
@@ -145,14 +146,15 @@ impl Editor {
         layout: &'a Layout,
         symbol: Symbol,
         point: Point,
+        model: Option<ShapeView>,
         allowed: impl Fn(ShapeView) -> bool,
-    ) -> Option<Berth<'a>> {
+    ) -> Result<Option<Berth<'a>>, Unsure> {
         let mut near = self.shapes_near(layout, point, self.camera.length(ON_PIPE_PX));
         near.retain(|&(shape, figure)| {
             symbol.is_fitting() && figure.symbol == Symbol::Pipe && figure.from != figure.to && allowed(shape)
         });
         near.sort_by_key(|(_, figure)| figure.distance(point));
-        let &first = near.first()?;
+        let Some(first) = pick(&near, point, model)? else { return Ok(None) };
         let seat =
             |(pipe, line): (_, Figure), branch| Berth { pipe, along: line.course(), branch, guest: None };
         // Only an end of a slanted branch says where the junction is.
@@ -162,20 +164,26 @@ impl Editor {
             let (last, _) = ends.min_by_key(|&(_, end)| end.distance(point))?;
             Some(seat(main, Some((branch, last))))
         };
-        let second = near.iter().find(|(_, it)| symbol == Symbol::Tee && it.course() != first.1.course());
-        second.and_then(|&it| junction(first, it).or_else(|| junction(it, first))).or(Some(seat(first, None)))
+        let second = near.iter().find(|(pipe, it)| {
+            symbol == Symbol::Tee && it.course() != first.1.course() && !first.0.is_clear_of(*pipe, point.0)
+        });
+        let junction = second.and_then(|&it| junction(first, it).or_else(|| junction(it, first)));
+        Ok(junction.or(Some(seat(first, None))))
     }
 
-    /// The seat that a fitting is at, if it could ride there. A pipe that ends on it, follows it, or is on another deck,
-    /// gives it none.
+    /// The seat that a fitting is at, if it could ride there. A pipe that ends on it, follows it, or passes over or under
+    /// it, gives it none. `model` is the fitting itself, or what it is a copy of.
     pub(super) fn seat_under<'a>(
         &self,
         layout: &'a Layout,
-        fitting: ShapeView,
+        [fitting, model]: [ShapeView; 2],
         is_offered: impl Fn(ShapeView) -> bool,
-    ) -> Option<Berth<'a>> {
+    ) -> Result<Option<Berth<'a>>, Unsure> {
         let figure = Figure::of(layout, fitting);
-        figure.symbol.is_fitting().then_some(())?;
+        if !figure.symbol.is_fitting() {
+            return Ok(None);
+        }
+        let centre = figure.bounds().centre();
         let positions = AXES.map(|axis| fitting.attribute(axis.pick("x", "y")));
         let mut followers = layout.reach();
         positions.iter().flatten().for_each(|&position| _ = followers.add(position));
@@ -186,29 +194,38 @@ impl Editor {
             let is_seated = positions.iter().flatten().any(holds)
                 && positions.iter().flatten().all(|position| position.ties().next().is_some());
             is_offered(pipe)
-                && !fitting.is_off_deck_of(pipe)
+                && !fitting.is_clear_of(pipe, centre.0)
                 && locked.all(holds)
                 && !is_seated
                 && !own.any(|it| followers.contains(it))
         };
-        let seat = self.seat(layout, figure.symbol, figure.bounds().centre(), allowed)?;
-        Some(Berth { guest: Some(fitting.id()), ..seat })
+        let seat = self.seat(layout, figure.symbol, centre, Some(model), allowed)?;
+        Ok(seat.map(|seat| Berth { guest: Some(fitting.id()), ..seat }))
     }
 
     /// Seats the selected fittings that have come to lie on pipes, in the open step. Of several shapes, those that are
     /// joined to something or declared open stay as they are. None has come to lie on a pipe that came with it.
-    pub(crate) fn seat_selection(&mut self, host: &mut impl Host) {
+    ///
+    /// Gives a remark on those whose pipe cannot be told.
+    pub(crate) fn seat_selection(&mut self, host: &mut impl Host, originals: &Originals) -> Option<String> {
+        let mut unsure = Vec::new();
         let selected = Some(self.selection.len()).filter(|&count| count <= MOST_SEATED);
         let shapes = selected.map(|_| self.selection.shapes(host.layout())).unwrap_or_default();
         let is_free = |shape: &ShapeView| selected == Some(1) || shape.ends().all(|end| end.is_free());
         for id in Vec::from_iter(shapes.into_iter().filter(is_free).map(|shape| shape.id())) {
             let layout = host.layout();
             let Some(fitting) = layout.shape_with(id) else { continue };
-            if let Some(seat) = self.seat_under(layout, fitting, |pipe| !self.selection.contains(pipe.slot()))
-            {
-                self.tie_up(host, &[], seat.taking(layout, fitting, seat::formula(host)));
+            let model = originals.of(fitting).unwrap_or(fitting);
+            let centre = Figure::of(layout, fitting).bounds().centre();
+            match self.seat_under(layout, [fitting, model], |pipe| !self.selection.contains(pipe.slot())) {
+                Ok(None) => {}
+                Ok(Some(seat)) if originals.are_aimed || !model.is_clear_of(seat.pipe, centre.0) => {
+                    self.tie_up(host, &[], seat.taking(layout, fitting, seat::formula(host)));
+                }
+                _ => unsure.push(fitting.name().into_owned()),
             }
         }
+        unseated(&unsure)
     }
 
     /// Makes the shape and selects it. A fitting on a pipe rides on that pipe, and takes its system.
@@ -221,6 +238,7 @@ impl Editor {
     ) -> bool {
         let layout = host.layout();
         let (figure, seat) = self.placement(layout, symbol, points);
+        let (is_unsure, seat) = (seat.is_err(), seat.ok().flatten());
         let (kind, prefix, _) = symbol.catalogue();
         if let Some((pipe, freeze)) = seat.as_ref().and_then(|it| Some((it.pipe.name(), it.pipe.freeze()?))) {
             let refusal = freeze.refusal(&format!("A {kind} would change how {pipe} is cut, which is in"));
@@ -251,7 +269,11 @@ impl Editor {
         let create = Request::Create { shape: name.clone(), kind: kind.into(), values };
         let request = Request::Batch([&[create], crate::items(&self.define_all(layout, ties))].concat());
         let placed = self.commit(host, &format!("Add {kind}"), &request);
-        self.select_named(host.layout(), &[name]);
+        let names = [name];
+        self.select_named(host.layout(), &names);
+        if placed && is_unsure {
+            self.trouble.remark = unseated(&names);
+        }
         placed
     }
 }

@@ -159,3 +159,93 @@ fn a_length_is_in_space_even_if_its_formula_is_older_than_the_heights() {
     assert_eq!(stored.call("setHeight", json!({"last": null, "typed": "5"})), false);
     assert_eq!(stored.mm(["A.w", "P.z2"]), [400.0, 300.0]);
 }
+
+/// Each way to say that the pipes U… run above the pipes L…, and each order of making them. U and L run along y = 0, U2 and L2
+/// along y = 1000, and U3 alone along y = 2000. The valve that is selected is in L.
+fn stacks() -> impl Iterator<Item = Desk> {
+    let ways = [
+        [json!({"z1": 6000, "z2": 6000}), json!({"z1": 500, "z2": 500})],
+        [2, 1].map(|it| json!({"deck": it})),
+    ];
+    let cases = ways.into_iter().flat_map(|way| [(way.clone(), [0, 1]), (way, [1, 0])]);
+    cases.map(|(way, order)| {
+        let mut desk = Desk::new(&[]);
+        let pipe = |name: &str, level: usize, y: i64| {
+            let mut pipe = way[level].clone();
+            let rest = json!({"op": "create", "shape": name, "kind": "pipe", "x1": 0, "x2": 5000, "y1": y, "y2": y,
+                "bore": 80, "start_open": "x", "end_open": "x"});
+            pipe.as_object_mut().unwrap().extend(rest.as_object().unwrap().clone());
+            pipe
+        };
+        order.into_iter().for_each(|it| desk.edit(pipe(["U", "L"][it], it, 0)));
+        order.into_iter().for_each(|it| desk.edit(pipe(["U2", "L2"][it], it, 1000)));
+        desk.edit(pipe("U3", 0, 2000));
+        desk.edit(json!({"op": "create", "shape": "V", "kind": "valve", "x": 1000, "y": -100, "w": 200, "h": 200, "sits_on": "L"}));
+        desk.edit(json!({"op": "define", "constraint": "c", "eq": "V.cy = L.y1"}));
+        assert_eq!(desk.troubles(), NOTHING);
+        desk.select(&["V"]);
+        desk
+    })
+}
+
+impl Desk {
+    /// The pipe that each selected fitting is in.
+    fn seated_in(&mut self) -> Vec<String> {
+        let pipe = |name: String, desk: &Self| match desk.host.layout.get(&format!("{name}.sits_on")) {
+            Some(loft_layout::Value::Text(pipe)) => pipe.to_string(),
+            _ => String::new(),
+        };
+        self.selected().into_iter().map(|it| pipe(it, self)).collect()
+    }
+
+    #[track_caller]
+    fn assert_seated_in_none(&mut self) {
+        assert_eq!(self.seated_in(), [""]);
+        let (name, status) = (self.selected().remove(0), self.run("takeRemark").to_string());
+        assert!(status.contains(&format!("{name} is in no pipe")), "{status}");
+        assert!(self.host.layout.problems().iter().any(|it| it.message.contains(&name)));
+    }
+}
+
+#[test]
+fn a_repeated_fitting_stays_at_its_originals_height_and_deck() {
+    for mut desk in stacks() {
+        for (down, pipe) in [("", "L"), ("1000", "L2")] {
+            desk.select(&["V"]);
+            assert_eq!(desk.call("repeat", json!({"copies": "1", "across": "1000", "down": down})), true);
+            assert_eq!((desk.seated_in(), desk.troubles()), (vec![pipe.into()], vec![]));
+        }
+        desk.select(&["V"]);
+        desk.call("repeat", json!({"copies": "1", "across": "", "down": "2000"}));
+        desk.assert_seated_in_none();
+    }
+}
+
+#[test]
+fn a_pasted_fitting_goes_in_the_only_pipe_there_or_the_one_at_its_originals_height_and_deck() {
+    for mut desk in stacks() {
+        let text = desk.run("copy");
+        for (y, pipe) in [(0, "L"), (1000, "L2"), (2000, "U3")] {
+            assert_eq!(desk.call("paste", json!({"text": text, "at": [3000, y]})), true);
+            assert_eq!((desk.seated_in(), desk.troubles()), (vec![pipe.into()], vec![]));
+        }
+    }
+}
+
+#[test]
+fn a_fitting_that_is_placed_or_dragged_on_stacked_pipes_is_in_none_until_it_has_a_height_or_deck() {
+    for mut desk in stacks() {
+        desk.call("place", json!({"kind": "valve", "from": [3000, 0], "to": [3000, 0]}));
+        desk.assert_seated_in_none();
+        let valve = desk.selected().remove(0);
+        desk.drag(&[&valve], [0.0, 1000.0]);
+        desk.assert_seated_in_none();
+        let (field, value) = if desk.host.layout.get("L.deck").is_some() { ("deck", 1) } else { ("z", 500) };
+        desk.edit(json!({"op": "set", "values": {format!("{valve}.{field}"): value}}));
+        desk.drag(&[&valve], [500.0, 0.0]);
+        assert_eq!((desk.seated_in(), desk.troubles()), (vec!["L2".into()], vec![]));
+
+        desk.drag(&["V"], [500.0, 0.0]);
+        assert_eq!((desk.seated_in(), desk.troubles()), (vec!["L".into()], vec![]));
+    }
+}
