@@ -44,4 +44,8 @@ A restored cluster has a new name, and its vectors say nothing of the earlier on
 Now both hold them under the new cluster, as lost, and only then drop the old. Comparing digests would spare the file only where nobody had edited since the backup, so it is always given. It goes to the user with the same number, which a restore keeps. In a browser, others' copies wait for them.
 A token that a new secret has ended sounds the same, so it no longer erases a browser's copy, though that opens no more until its user signs in. A native client never erased for it.
 
+A folder with unsaved edits was refused before any of that, so the one that had most to lose gave no file. Holding it like the others would take the edits out of the journal, and a mistaken cluster file would then keep them
+from a cluster that still runs. So it is still refused, but first writes the file, with the edits that rest on the stored copy. A running client with no folder writes its file when it is refused, and again at its end if it has
+unsaved edits. No node tells a stranger its cluster's name, so a new secret also gives that file. A client that does not trust the new cluster's certificate hears no refusal, takes that for an outage, and has only `export`.
+
 The simulator's desks do not hold, so only `copy/tests/transcripts/held.rs` and tests with real processes and browsers run this.

@@ -180,9 +180,9 @@ impl Gate {
             {
                 self.judge(claims, date_and_doubt_us)
             }
-            Some(_) => Err(Denied::SignIn("the token is damaged, or is another cluster's")),
+            Some(_) => Err(Denied::SignIn(loft_wire::revocation::FOREIGN_TOKEN)),
             None if blake3::hash(secret.as_bytes()) == self.0.secret => Ok(holder_of_secret(None)),
-            None => Err(Denied::SignIn("the secret is wrong")),
+            None => Err(Denied::SignIn(loft_wire::revocation::WRONG_SECRET)),
         }
     }
 

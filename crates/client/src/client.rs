@@ -251,6 +251,12 @@ impl Client {
         write_rescue(self.layout(), dir, &format!("{:012x}", self.copy.writer().get()))
     }
 
+    /// The same in the current folder, for a client with none of its own, unless stored copies are forbidden.
+    pub fn rescue_unstored(&self) -> Result<Option<PathBuf>> {
+        let held = self.memos.is_none().then(|| self.copy.as_held()).flatten();
+        held.map(|it| Self::rescue_held(&it, None)).transpose()
+    }
+
     /// The same for a held copy, whose [fate](Event::Fate) is that it has lost edits.
     pub fn rescue_held(held: &Held, dir: Option<&Path>) -> Result<PathBuf> {
         write_rescue(&held.layout().context("it is damaged")?, dir, held.name())
@@ -610,7 +616,14 @@ impl Client {
                 Event::Disconnected { server, cause, permanent } => {
                     let Node { name, address, .. } = self.node(server);
                     let waited = self.epoch.elapsed();
-                    if permanent {
+                    if permanent
+                        && self.memos.is_some()
+                        && loft_wire::revocation::may_be_another_cluster(&cause)
+                    {
+                        bail!(
+                            "{name} at {address} refused this client: {cause}. Open its folder with a new cluster file or token: after a restore, that puts all that it showed in a file"
+                        );
+                    } else if permanent {
                         bail!("{name} at {address} refused this client: {cause}");
                     } else if waited >= timeout {
                         bail!(

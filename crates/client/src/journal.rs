@@ -18,7 +18,7 @@ use loft_cluster::ClusterFile;
 use loft_copy::{Owner, Record, Store};
 use loft_durable::Replacement;
 
-use crate::stored::hold_earlier;
+use crate::stored::{hold_earlier, rescue};
 
 const VERSION_LINE: &[u8] = b"loft client journal 2\n";
 /// Version 1 has no mark.
@@ -45,14 +45,19 @@ impl Journal {
                 result => result?,
             }
             let owner = format!("layout {} of cluster {}", cluster.layout, cluster.cluster);
-            let records = match fs::read(dir.join("journal")) {
-                Ok(bytes) => read(&bytes, &owner)?,
-                Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+            let (found, records) = match fs::read(dir.join("journal")) {
+                Ok(bytes) => read(&bytes)?,
+                Err(error) if error.kind() == ErrorKind::NotFound => Default::default(),
                 Err(error) => return Err(error.into()),
             };
+            let earlier = written_for(dir).filter(|it| it.1 != cluster.cluster);
+            let earlier = earlier.map(|(layout, earlier)| Owner::new(&earlier, &layout, &cluster.secret));
+            if !records.is_empty() && found != owner {
+                let advice = earlier.map(|it| way_out(dir, it, &records)).unwrap_or_default();
+                bail!("it holds edits for {found}, not for {owner}{advice}");
+            }
             Replacement::remove_abandoned(dir)?;
-            if let Some((layout, earlier)) = written_for(dir).filter(|it| it.1 != cluster.cluster) {
-                let from = Owner::new(&earlier, &layout, &cluster.secret);
+            if let Some(from) = earlier {
                 hold_earlier(dir, from, Owner::new(&cluster.cluster, &cluster.layout, &cluster.secret))
                     .context("it has another cluster's layout, and cannot hold that")?;
             }
@@ -76,6 +81,20 @@ impl Journal {
         };
         result.with_context(|| format!("cannot keep unsaved edits in {}", self.dir.display()))
     }
+}
+
+/// Another cluster's edits stay in the journal, since that cluster may still run. In case it does not, this puts them in a
+/// file, and says so.
+fn way_out(dir: &Path, earlier: Owner, records: &[Record]) -> String {
+    let files = match rescue(dir, earlier, records) {
+        Ok(paths) if paths.is_empty() => "It has no stored copy of yours to show them in".into(),
+        Ok(paths) => {
+            let paths = Vec::from_iter(paths.iter().map(|it| it.display().to_string()));
+            format!("All that it showed, with those edits, is in {}", paths.join(" and "))
+        }
+        Err(error) => format!("They could not be put in a file: {error:#}"),
+    };
+    format!(". {files}. If that cluster is gone, as after a restore, go on with another --dir")
 }
 
 /// The layout of this cluster that a folder's journal was written for.
@@ -131,7 +150,8 @@ fn stops_short(tail: &[u8]) -> bool {
         && ((written - HEADER_BYTES) as u64) < u64::from_le_bytes(*length)
 }
 
-fn read(bytes: &[u8], owner: &str) -> Result<Vec<Record>> {
+/// Whom a journal was written for, and its records.
+fn read(bytes: &[u8]) -> Result<(String, Vec<Record>)> {
     let (mark, mut rest) = match bytes.strip_prefix(VERSION_LINE) {
         Some(marked) => {
             let mark = first_entry(marked).and_then(<[u8]>::first_chunk).map(|it| u64::from_le_bytes(*it));
@@ -156,12 +176,11 @@ fn read(bytes: &[u8], owner: &str) -> Result<Vec<Record>> {
             && (0..rest.len()).all(|start| first_entry(&rest[start..]).is_none()),
         "its journal is damaged at byte {sound_bytes}; move the folder away to start without its unsaved edits"
     );
-    let written_for = String::from_utf8_lossy(bodies.remove(0));
-    ensure!(bodies.is_empty() || written_for == owner, "it holds edits for {written_for}, not for {owner}");
+    let written_for = String::from_utf8_lossy(bodies.remove(0)).into_owned();
     if !rest.is_empty() {
         tracing::warn!("dropped an unfinished write of {} bytes from the end of the journal", rest.len());
     }
-    bodies.into_iter().map(|body| Ok(postcard::from_bytes(body)?)).collect()
+    Ok((written_for, bodies.into_iter().map(postcard::from_bytes).collect::<Result<_, _>>()?))
 }
 
 #[cfg(test)]

@@ -10,10 +10,11 @@ use std::path::{Path, PathBuf};
 use std::thread::JoinHandle;
 
 use loft_cluster::ClusterFile;
-use loft_copy::{Keep, Owner, StoredCopy};
+use loft_copy::{Keep, Owner, Record, StoredCopy};
 use loft_durable::Replacement;
 use loft_wire::revocation::erases_copy;
 
+use crate::Client;
 use crate::held::HeldCopies;
 use crate::image::Images;
 use crate::journal::{Journal, layout_in};
@@ -63,11 +64,18 @@ pub fn erase_if_revoked(folder: &Path, cluster: &ClusterFile, refusal: &anyhow::
 pub(crate) fn hold_earlier(folder: &Path, earlier: Owner, later: Owner) -> io::Result<()> {
     let (Stored { held, .. }, copy) = Stored::open(folder, earlier);
     let (already, to) = (held.read(), HeldCopies::of(folder, later));
-    for it in copy.iter().flat_map(StoredCopy::all_held).chain(already.iter().cloned()) {
+    for it in copy.iter().flat_map(|it| it.all_held(&[])).chain(already.iter().cloned()) {
         to.add(&it.for_later_cluster())?;
     }
     already.iter().for_each(|it| held.remove(it));
     Ok(())
+}
+
+/// Writes layout files of all that a folder has of an owner's, with its journal's edits, and changes nothing else.
+pub(crate) fn rescue(folder: &Path, owner: Owner, journal: &[Record]) -> anyhow::Result<Vec<PathBuf>> {
+    let (Stored { held, .. }, copy) = Stored::open(folder, owner);
+    let all = copy.iter().flat_map(|it| it.all_held(journal)).chain(held.read());
+    all.map(|it| Client::rescue_held(&it.for_later_cluster(), Some(folder))).collect()
 }
 
 impl Stored {

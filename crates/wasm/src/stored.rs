@@ -84,7 +84,7 @@ impl HeldCopies {
     /// Takes in all that some pieces showed.
     #[wasm_bindgen(js_name = addStored)]
     pub fn add_stored(&mut self, pieces: Pieces) {
-        self.0.extend(pieces.read().1.iter().flat_map(StoredCopy::all_held));
+        self.0.extend(pieces.read().1.iter().flat_map(|it| it.all_held(&[])));
     }
 
     /// Takes one out, as the task of holding it for a later cluster.

@@ -12,6 +12,15 @@ pub const ROLE_TAKEN: &str = "your role on this layout has been taken away";
 pub const NO_ROLE: &str = "or you have no role on it";
 /// Nobody may edit the layout. The user is still signed in.
 pub const ARCHIVED: &str = "the layout is archived; `loft layout unarchive` lets it be edited";
+/// The token is not signed with this cluster's secret.
+pub const FOREIGN_TOKEN: &str = "the token is damaged, or is another cluster's";
+/// It is not this cluster's secret.
+pub const WRONG_SECRET: &str = "the secret is wrong";
+
+/// Whether a refusal is what another cluster would say, as after a restore. A new secret sounds the same.
+pub fn may_be_another_cluster(cause: &str) -> bool {
+    [FOREIGN_TOKEN, WRONG_SECRET].iter().any(|it| cause.ends_with(it))
+}
 
 /// Whether a refusal erases a stored copy. An expired or mistyped token does not.
 ///

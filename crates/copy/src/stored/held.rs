@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::{Keep, StoredCopy};
 use crate::copy::joined;
 use crate::receive::{edits_in, merge};
-use crate::{Action, Event, LocalCopy};
+use crate::{Action, Event, LocalCopy, Record};
 
 /// The start of the name of an earlier cluster's.
 const EARLIER: &str = "earlier-";
@@ -90,9 +90,14 @@ impl StoredCopy {
         name_for(&joined(&self.end(), &self.needs()))
     }
 
-    /// All that it and its [sides](super::sides) showed.
-    pub fn all_held(&self) -> Vec<Held> {
-        self.sides.iter().chain([self]).map(|it| it.held([])).collect()
+    /// All that it and its [sides](super::sides) showed, each with a journal's edits as far as those rest on it.
+    pub fn all_held(&self, journal: &[Record]) -> Vec<Held> {
+        let held = |it: &Self| {
+            let holds = it.holds();
+            let shown = journal.iter().take_while(|record| holds.covers(&record.needs));
+            it.held(shown.flat_map(|record| record.edits.iter().cloned()))
+        };
+        self.sides.iter().chain([self]).map(held).collect()
     }
 
     fn held(&self, unsaved: impl IntoIterator<Item = Bytes>) -> Held {

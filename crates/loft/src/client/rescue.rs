@@ -7,6 +7,7 @@ use std::pin::Pin;
 use anyhow::Result;
 use loft_client::{Client, Event};
 use loft_formats::{ObjectWriter, event};
+use loft_wire::revocation::may_be_another_cluster;
 
 const MESSAGE: &str = "the cluster has lost edits that this copy showed. All that it showed is in a file, which may be \
     the last to have them. The copy goes on with the cluster's layout";
@@ -29,6 +30,17 @@ pub enum News {
 pub fn announce(path: &Path) -> ObjectWriter {
     eprintln!("loft: {MESSAGE}: see {}", path.display());
     event::plain("rescued", None).field("path", &path.to_string_lossy()).field("message", &MESSAGE)
+}
+
+/// Puts a copy that has no folder in a file, if its refusal may come from another cluster, which lacks what it shows.
+pub fn if_refused_by_another(client: &Client, refusal: &str) -> Option<String> {
+    may_be_another_cluster(refusal).then_some(())?;
+    let complain = |error: &_| eprintln!("loft: `export` this copy, which is in no file: {error:#}");
+    let path = client.rescue_unstored().inspect_err(complain).ok()??.to_string_lossy().into_owned();
+    eprintln!(
+        "loft: in case the cluster has been restored from a backup, all that this copy shows is in {path}"
+    );
+    Some(path)
 }
 
 impl Rescue {

@@ -217,6 +217,10 @@ impl Session {
         self.report_rest()?;
         self.answers.flush()?;
         let unsaved = self.client.unsaved();
+        if unsaved > 0 {
+            // With the edits that it has taken since.
+            rescue::if_refused_by_another(&self.client, &self.refusal);
+        }
         let owed = Owed {
             requests: self.requests.into_all(),
             withheld: self.withheld.0.into_iter().collect(),
@@ -550,7 +554,9 @@ impl Session {
             Event::Disconnected { server, cause, permanent: true } if self.refusal != cause => {
                 eprintln!("loft: {} refused this client: {cause}", self.client.node(server).name);
                 let kind = if cause == loft_wire::revocation::ARCHIVED { "not_saving" } else { "signed_out" };
-                self.answers.print(event::plain(kind, None).field("message", &cause))?;
+                let path = rescue::if_refused_by_another(&self.client, &cause);
+                self.answers
+                    .print(event::plain(kind, None).field("message", &cause).optional("path", path))?;
                 (self.lost, self.refusal) = (true, cause);
             }
             Event::Disconnected { server, cause, .. } if self.online && !self.lost => {

@@ -364,6 +364,47 @@ fn a_run_that_finds_another_cluster_puts_the_earlier_ones_stored_copy_in_a_file(
 }
 
 #[test]
+fn a_client_with_unsaved_edits_or_no_folder_gets_a_file_when_another_cluster_takes_the_address() {
+    let ports = loft_cluster::Ports::claim(2, rand::random()).unwrap();
+    let options = ["--sites", "1", "--servers", "1", "--port", &ports.first().to_string()];
+    let mut cluster = Cluster::start(&options);
+    let home = tempfile::tempdir().unwrap();
+    let (dir, old_file) = (home.path().join("copy"), home.path().join("old.json"));
+    std::fs::copy(cluster.path(), &old_file).unwrap();
+    let create = |shape: &str| serde_json::json!({"op": "create", "shape": shape, "kind": "box"});
+    let assert_has_both = |path: &str| {
+        let rescued = std::fs::read_to_string(path).unwrap();
+        assert!(
+            ["Lost", "Mine"].iter().all(|it| rescued.contains(&format!(r#""shape":"{it}""#))),
+            "{rescued}"
+        );
+    };
+    cluster.copy("a").save_box("Lost", 2);
+    let mut away = Copy::open_with(&old_file, "a", &["--dir", dir.to_str().unwrap()]);
+    away.sync().ask(serde_json::json!({"op": "offline"}), "offline");
+    away.edit(create("Mine"));
+    away.end();
+    let mut program = loft();
+    program.current_dir(home.path());
+    let mut running = Copy::open_as(program, &old_file, "a", &[]);
+    running.sync();
+
+    cluster.stop(Signal::TERM);
+    running.edit(create("Mine"));
+    std::fs::remove_dir_all(cluster.dir()).unwrap();
+    cluster.reopen(&options);
+    assert_has_both(running.hear("signed_out")["path"].as_str().unwrap());
+
+    let journal = std::fs::read(dir.join("journal")).unwrap();
+    let said = failure_of(
+        loft().args(["client", "--site", "a", "--cluster"]).arg(cluster.path()).arg("--dir").arg(&dir),
+    );
+    let path = said.split_once(" is in ").and_then(|it| it.1.split_once(". If that cluster is gone"));
+    assert_has_both(path.expect(&said).0);
+    assert_eq!(std::fs::read(dir.join("journal")).unwrap(), journal, "the earlier cluster may still run");
+}
+
+#[test]
 fn most_of_a_lone_sites_disks_refill_from_the_last_when_an_administrator_says_so() {
     let mut cluster = Cluster::start(&["--sites", "1"]);
     let mut administrator = Administrator::of(&cluster.path());
