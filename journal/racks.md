@@ -75,7 +75,7 @@ The second connection, the third try and each next relay of a round go to anothe
 A name never changes, so a relay whose machine is given another rack is replaced. So is one that could be in an emptier rack, as after a rack's return, which nothing did before. The site has one too many for a moment, so no copy loses both.
 
 `loft-sim delays --relays 6 rack-down` stops a rack at every site. With 150 copies the slowest edit took 115 ms before. With 400 it now takes 72 ms. The simulator's handshakes are quick, which may be why it never showed the half second.
-That was not measured again on real processes.
+The first run on real processes placed no relay at all: a node checked names with only one dot, which neither model does. The test of relays now has racks.
 
 ## Containers
 

@@ -36,7 +36,7 @@ pub fn check_cluster(cluster: &ClusterFile) -> Result<()> {
         "it is a user's file, with a token in place of the cluster's secret"
     );
     for node in &cluster.nodes {
-        node.name.splitn(2, '.').try_for_each(check_name)?;
+        node.name.splitn(3, '.').try_for_each(check_name)?;
         check_name(&node.site)?;
         port_of(&node.address)?;
         let has_server = cluster.servers().any(|server| server.site == node.site);

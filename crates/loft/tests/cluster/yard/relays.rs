@@ -40,7 +40,7 @@ fn open_copies(file: &Path, count: usize) -> tokio::runtime::Runtime {
 
 #[test]
 fn open_copies_spread_over_new_relays_a_dead_one_is_replaced_and_all_go_with_the_copies() {
-    let mut cluster = Cluster::start(&["--sites", "1", "--servers", "1", "--machines", "5"]);
+    let mut cluster = Cluster::start(&["--sites", "1", "--servers", "1", "--machines", "5", "--racks", "5"]);
     let (file, ann) = (&cluster.path(), &cluster.dir().join("ann.json"));
     run(file, "layout create hull");
     run(file, "user add ann --role editor --layout hull --out ann.json");
@@ -59,6 +59,7 @@ fn open_copies_spread_over_new_relays_a_dead_one_is_replaced_and_all_go_with_the
         counts.clone().sum::<usize>() == 105 && counts.min() >= Some(25)
     };
     edit_until("all copies are on relays", &|| is_spread(&cluster));
+    assert!(located(&cluster).roster.relays.iter().all(|it| loft_roster::rack_of(&it.name).is_some()));
 
     let (dead, _) = relays(&cluster).into_iter().max().unwrap();
     cluster.kill(&dead);
