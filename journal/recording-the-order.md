@@ -63,7 +63,9 @@ The catch is a fitting that differed from its pipe already when it went, which t
 A script's move gives none, and such a fitting was mirrored a second time, unlisted. Having the author write the count with the offset would have cleared the problem on an undo too. So the piece that is kept of a deleted shape now says whether it differed then, in a flag that only constraints used. One that did comes back as it was, and differs again even if a later mirror has evened the count.
 
 A script's `set`, or 0.5.0's mirror, reverses a pipe without counting. A release says how the pipe ran, so its restore sees that, and gives the fitting the other count, which lists it. It is not mirrored, since the script may only have renamed the ends.
-The pieces of an inbox, an undo or a take-back do not say how the pipe ran, and that is a known issue. Listing every old fitting that comes back so would also list a plain deletion and its undo.
+The inbox, an undo and a take-back have only the fitting's piece. Listing every old fitting that comes back so would also list a plain deletion and its undo. Its stored position is no help either: a swap of the ends leaves the middle where it was.
+So the piece now notes the way that the pipe ran, in the spare values of its flag's byte, and one rule serves all four returns. A grave has that from level 8. An older one cannot say, so its fitting comes back as it was and is listed, at the price of one needless **Keep this order**.
+A level-7 grave has no flag at all now, since a server of 0.5.0 sets none and the two must store the same bytes. The editor's Delete gives a seat to a fitting whose formula it knows, so an undo needed this only for a script's own formula.
 
 ## Undoing a move that renewed a seat
 

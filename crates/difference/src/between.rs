@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use loft_authoring::{Refitter, adjust_alike};
 use loft_layout::{ConstraintView, Field, Id, Layout, Piece, Request, ShapeView, Value};
-use loft_piping::ShapePiping;
 use loft_query::Query;
 
 use crate::part::Part;
@@ -60,7 +59,6 @@ impl Difference {
                 [Some(old), Some(new)] => difference.aims.extend(aims(old, new, |from, to| from != to)),
                 [old, new] => {
                     difference.make.extend(new.map(|it| it.piece()));
-                    difference.ways.extend(new.and_then(|it| Some((it.handle(), it.uncounted_way()?))));
                     difference.delete.extend(old.map(|it| (it.name().into(), it.handle())));
                     // Those of a shape that goes tell a sister whether its own is the same.
                     difference.aims.extend(old.or(new).into_iter().flat_map(|it| aims(it, it, |_, _| true)));

@@ -180,24 +180,18 @@ impl Difference {
 
     /// Mirrors the old fittings that come back onto pipes which have been mirrored since. They are then not meant to be as they were.
     fn turn_with_pipes(&self, now: &Layout, trial: &mut Trial, aims: &mut Vec<Aim>) {
-        let made =
-            self.make.iter().filter(|it| !it.had_missed_a_turn()).flat_map(|it| it.shapes()).map(|it| it.1);
         let (mut turned, mut values) = (FxHashSet::default(), Vec::new());
-        for shape in made.filter(|it| now.shape_by(*it).is_none()) {
+        for piece in &self.make {
+            let shape = piece.shapes().first().map(|it| it.1).filter(|it| now.shape_by(*it).is_none());
+            let Some((shape, fitting)) = shape.and_then(|it| Some((it, trial.layout.shape_by(it)?))) else {
+                continue;
+            };
+            // A sister's difference from release 0.5.0 does not say, and its fittings have never been on these pipes.
+            let is_returning = piece.had_missed_a_turn() || piece.way_of_its_pipe().is_some();
             let writes =
-                trial.layout.shape_by(shape).map(|it| it.turning_with_its_pipe()).unwrap_or_default();
+                if is_returning { fitting.writes_on_return(piece) } else { fitting.turning_with_its_pipe() };
             turned.extend((!writes.is_empty()).then_some(shape));
             values.extend(writes);
-        }
-        trial.make((!values.is_empty()).then_some(Request::Set { values }).as_slice());
-        // Nothing says whether a reversal that was not counted was a mirror, so the fitting is listed.
-        let mut values = Vec::new();
-        for &(shape, (axis, ran_up)) in self.ways.iter().filter(|it| now.shape_by(it.0).is_none()) {
-            let fitting = trial.layout.shape_by(shape);
-            let reversed = fitting.filter(|it| it.uncounted_way() == Some((axis, !ran_up)));
-            let write = reversed.and_then(|it| it.renewed_doubt());
-            turned.extend(write.as_ref().map(|_| shape));
-            values.extend(write);
         }
         trial.make((!values.is_empty()).then_some(Request::Set { values }).as_slice());
         aims.retain(|it| !turned.contains(&it.shape.1));

@@ -48,9 +48,6 @@ pub struct Difference {
     /// The id of a shape that it makes or deletes only because that is tied to a released part.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub assumed: Option<String>,
-    /// The fittings to come that ride at an offset, and how their pipes ran.
-    #[serde(skip)]
-    pub ways: Vec<(Handle, (usize, bool))>,
 }
 
 /// What one attribute is to show.

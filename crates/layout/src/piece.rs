@@ -2,14 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::raw::PIPE_KIND;
+use crate::turns::{Marks, Way};
 use crate::{
     AttributeView, CheckView, ConstraintView, Handle, Id, Key, Ranks, Request, ShapeView, Value,
     attribute_name, attributes_in, rename_shapes, split_attribute,
 };
-
-/// The number that a pipe and the fittings that ride on it have once it has been turned round an odd number of times.
-pub const TURNED_ROUND: &str = "turned_round";
 
 /// A creation, a write, a definition or a check, with the shapes that its ids meant when it was noted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,9 +15,8 @@ pub struct Piece {
     request: Request,
     /// In order of id.
     shapes: Vec<(String, Handle)>,
-    /// A constraint [was in force](Self::was_in_force), or a shape [had missed a turn](Self::had_missed_a_turn).
     #[serde(rename = "was_in_force")]
-    is_marked: bool,
+    marks: Marks,
     #[serde(skip)]
     entry: Option<Key>,
     #[serde(skip)]
@@ -56,7 +52,7 @@ impl Piece {
     fn of(request: Request, mut shapes: Vec<(String, Handle)>) -> Self {
         shapes.sort_unstable();
         shapes.dedup();
-        Self { request, shapes, is_marked: false, entry: None, replaces: Vec::new() }
+        Self { request, shapes, marks: Marks::default(), entry: None, replaces: Vec::new() }
     }
 
     /// The same, as the work of an entry in an inbox.
@@ -109,12 +105,22 @@ impl Piece {
 
     /// Whether it is a constraint that was in force, so that its return is not meant to move any other shape.
     pub fn was_in_force(&self) -> bool {
-        self.is_marked && self.request().stated().is_some()
+        self.marks.is_set && self.request().stated().is_some()
     }
 
-    /// Whether it is a shape that differed in [`TURNED_ROUND`] from a pipe which it was tied to.
+    /// Whether it is a shape that differed in [`TURNED_ROUND`](crate::TURNED_ROUND) from a pipe which it was tied to.
     pub fn had_missed_a_turn(&self) -> bool {
-        self.is_marked && self.request().stated().is_none()
+        self.marks.is_set && self.request().stated().is_none()
+    }
+
+    /// How [its pipe ran](ShapeView::way_of_its_pipe), if it is a fitting at an offset and that was noted.
+    pub fn way_of_its_pipe(&self) -> Option<Way> {
+        self.marks.way
+    }
+
+    /// The same creation, with what another says of its pipe. With none, it is as release 0.5.0 has it.
+    pub fn with_turns_of(self, other: Option<&Self>) -> Self {
+        Self { marks: other.map_or_else(Marks::default, |it| it.marks), ..self }
     }
 
     /// Its request, with the ids that `rename` gives for each old id and the shape that it meant.
@@ -164,20 +170,7 @@ impl ShapeView<'_> {
     /// What would make it again as it is now.
     pub fn piece(&self) -> Piece {
         let piece = Piece::of(self.request(), vec![meaning(*self)]).with_ranks(self.recorded_ranks());
-        Piece { is_marked: self.has_missed_a_turn(), ..piece }
-    }
-
-    /// Whether it has [`TURNED_ROUND`].
-    pub fn is_turned_round(&self) -> bool {
-        self.layout().raw().attr_named(self.slot(), TURNED_ROUND).is_some_and(|(field, _)| !field.is_text())
-    }
-
-    fn has_missed_a_turn(&self) -> bool {
-        let differs =
-            |it: ShapeView| it.kind() == PIPE_KIND && it.is_turned_round() != self.is_turned_round();
-        self.layout().shapes.further_slot(TURNED_ROUND, false).is_some()
-            && self.kind() != PIPE_KIND
-            && self.constraints().any(|it| it.shapes().any(differs))
+        Piece { marks: self.marks(), ..piece }
     }
 
     /// Its [recorded ranks](crate::raw::RECORDED_RANKS), if it has any.
@@ -205,7 +198,8 @@ impl ConstraintView<'_> {
     /// What would define it again, with one of its adjustable terms as the follower, or else its own.
     pub fn piece(&self, follower: Option<AttributeView>) -> Piece {
         let shapes = self.shapes().map(meaning).collect();
-        Piece { is_marked: self.output().is_some(), ..Piece::of(self.request_for(follower), shapes) }
+        let marks = Marks { is_set: self.output().is_some(), way: None };
+        Piece { marks, ..Piece::of(self.request_for(follower), shapes) }
     }
 }
 

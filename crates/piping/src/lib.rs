@@ -30,9 +30,9 @@ mod values;
 
 use std::borrow::Cow;
 
-pub use loft_layout::TURNED_ROUND;
 use loft_layout::raw::Raw;
 use loft_layout::{Layout, ShapeView, Value, split_attribute};
+pub use loft_layout::{OFFSETS, TURNED_ROUND};
 use loft_solver::Solver;
 
 pub use self::cuts::{Fittings, with_all_that_cuts, with_their_fittings};
@@ -66,9 +66,6 @@ pub const RANKS: [&str; 3] = ["start_rank", "end_rank", "sits_rank"];
 
 /// How far a fitting's middle is from the start of its pipe, or if it is negative, from the end.
 pub const SEAT: &str = "sits_at";
-
-/// The numbers through which a shape rides at an offset from another, as fittings did before 0.6.0.
-pub const OFFSETS: [&str; 2] = ["dx", "dy"];
 
 /// A solved layout, read as pipes and fittings.
 #[derive(Clone, Copy)]
@@ -201,8 +198,17 @@ pub trait ShapePiping<'a> {
     /// The write that has such a fitting listed as having missed a turn, unless it is.
     fn renewed_doubt(&self) -> Option<(String, Value)>;
 
-    /// For such a fitting, the axis of its pipe, and a way along that which no counted turn changes.
-    fn uncounted_way(&self) -> Option<(usize, bool)>;
+    /// Whether such a fitting, which a piece has brought back, may be at the wrong end whatever the count of turns says.
+    fn is_in_doubt(&self, piece: &loft_layout::Piece) -> bool;
+
+    /// The writes that leave it as it was and listed if so, and otherwise turn it with its pipe.
+    fn writes_on_return(&self, piece: &loft_layout::Piece) -> Vec<(String, Value)> {
+        if self.is_in_doubt(piece) {
+            Vec::from_iter(self.renewed_doubt())
+        } else {
+            self.turning_with_its_pipe()
+        }
+    }
 
     /// Whether it is a fitting that differs from its mirror image, as a check valve does.
     fn is_one_way(&self) -> bool;
@@ -297,8 +303,11 @@ impl<'a> ShapePiping<'a> for ShapeView<'a> {
         Plant::of(self.layout()).renewed_doubt(self.slot())
     }
 
-    fn uncounted_way(&self) -> Option<(usize, bool)> {
-        Plant::of(self.layout()).uncounted_way(self.slot())
+    fn is_in_doubt(&self, piece: &loft_layout::Piece) -> bool {
+        let is_other = |way: &_| piece.way_of_its_pipe() != Some(*way);
+        let has_ends =
+            |way: loft_layout::Way| Plant::of(self.layout()).tells_ends_apart(self.slot(), way.axis);
+        piece.had_missed_a_turn() || self.way_of_its_pipe().filter(is_other).is_some_and(has_ends)
     }
 
     fn is_one_way(&self) -> bool {

@@ -85,13 +85,9 @@ impl Plant<'_> {
         Some((attribute_name(&self.raw().shape_name(fitting), TURNED_ROUND), value))
     }
 
-    /// For a fitting whose offset tells its pipe's ends apart: the axis, and whether the pipe would run up that but for its count.
-    pub(crate) fn uncounted_way(self, fitting: u32) -> Option<(usize, bool)> {
-        let pipe = self.pipe_ridden(fitting)?;
-        let line = self.line(pipe)?;
-        let axis = line.major_axis();
-        self.offsets_of(fitting)[axis].filter(|&it| it != 0 || self.is_one_way(fitting))?;
-        Some((axis, (line.0[0][axis] < line.0[1][axis]) != self.is_turned_round(pipe)))
+    /// Whether a fitting rides at an offset along an axis, and would be otherwise if its pipe were reversed.
+    pub(crate) fn tells_ends_apart(self, fitting: u32, axis: usize) -> bool {
+        self.offsets_of(fitting)[axis].is_some_and(|it| it != 0 || self.is_one_way(fitting))
     }
 
     pub(crate) fn missed_turn(self, fitting: u32) -> Option<Problem> {

@@ -850,6 +850,23 @@ fn a_grave_and_its_entries_bring_everything_back() {
 }
 
 #[test]
+fn a_grave_says_how_an_old_fittings_pipe_ran_from_level_8() {
+    for is_at_level_7 in [false, true] {
+        let mut office = Office::with(&["A.dx 5"]);
+        let values = vec![("x2".into(), Value::Number(1_000_000))];
+        office.ask(ANA, &Request::Create { shape: "P".into(), kind: "pipe".into(), values });
+        office.edit(ANA, "c: A.x := P.x1 + P.x2 + A.dx");
+        office.edit(ANA, "delete A");
+        office.share();
+        if is_at_level_7 {
+            office.trailing.settle_as_at_level_7();
+        }
+        office.cut(Ruling::default());
+        assert_eq!(office.graves[0].pieces[0].way_of_its_pipe().is_none(), is_at_level_7);
+    }
+}
+
+#[test]
 fn a_lost_emptying_is_recorded_as_one_from_level_8() {
     for (is_at_level_7, lost) in [(false, Value::Absent), (true, Value::Number(0))] {
         let mut office = Office::with(&["A.dn 50"]);

@@ -102,7 +102,7 @@ impl Gathering {
             _ => {}
         }
         let earlier = Piece::new(Request::Create { shape: id, kind, values }, |_| Some(shape.handle()));
-        *piece = earlier.expect("it is a creation").with_ranks(piece.ranks());
+        *piece = earlier.expect("it is a creation").with_ranks(piece.ranks()).with_turns_of(Some(piece));
     }
 
     /// Takes the layout from before the change.

@@ -154,16 +154,14 @@ fn restore_without(layout: &mut Layout, writer: Writer, gone: &[Id], pieces: &[P
 }
 
 /// The write that mirrors the old fittings which some requests have brought back, where their pipes have been mirrored since.
-/// One that had missed a mirror when it went may have been put right or not, so it stays as it was, and listed.
+/// One that may have missed a reversal which no count shows stays as it was, and is listed.
 fn turning_with_their_pipes(after: &Layout, requests: &[Request], pieces: &[Piece]) -> Option<Request> {
     let made = |it: &Request| if let Request::Create { shape, .. } = it { after.shape(shape) } else { None };
-    let doubted = pieces.iter().filter(|it| it.had_missed_a_turn()).flat_map(Piece::shapes);
-    let doubted = BTreeSet::from_iter(doubted.map(|it| it.1.origin));
-    let writes = |it: ShapeView| match doubted.contains(&it.origin()) {
-        true => Vec::from_iter(it.renewed_doubt()),
-        false => it.turning_with_its_pipe(),
-    };
-    let values = Vec::from_iter(requests.iter().filter_map(made).flat_map(writes));
+    // Of several pieces for one line, the first has made the shape.
+    let creations = pieces.iter().rev().filter(|it| matches!(it.request(), Request::Create { .. }));
+    let creations = BTreeMap::from_iter(creations.filter_map(|it| Some((it.shapes().first()?.1.origin, it))));
+    let writes = |it: ShapeView| creations.get(&it.origin()).map(|piece| it.writes_on_return(piece));
+    let values = Vec::from_iter(requests.iter().filter_map(made).filter_map(writes).flatten());
     (!values.is_empty()).then_some(Request::Set { values })
 }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use loft_layout::{Refusal, Request, Role};
+use loft_piping::ShapePiping;
 use loft_settlement::lost::{Closing, Key};
 
 use super::revert::{Deed, Reversal};
@@ -77,6 +78,10 @@ impl Editor {
         {
             planned = self.reverse(host, &rest);
         }
+        if let Ok((Request::Batch(edit), reversal)) = &mut planned {
+            let doubts = doubting(host, step, reversal, edit);
+            edit.extend(doubts.into_iter().flat_map(|it| [Request::Incidental, it]));
+        }
         // A trial may leave a shape in another slot.
         self.layout_changed(host.layout());
         let (request, reversal) = planned?;
@@ -114,6 +119,22 @@ impl Editor {
         self.edit_as(host, &request, role, Some(sight), Some(notes))?;
         Ok(reversal)
     }
+}
+
+/// The write that lists the old fittings which an edit brings back, if they may be at the wrong ends of their pipes.
+fn doubting(host: &mut impl Host, step: &Step, reversal: &Reversal, edit: &[Request]) -> Option<Request> {
+    let old = step.deleted.iter().filter(|(_, piece)| piece.way_of_its_pipe().is_some());
+    let old = Vec::from_iter(old.filter_map(|(handle, piece)| Some((reversal.shapes.get(handle)?, piece))));
+    let mut values = Vec::new();
+    if !old.is_empty() {
+        // What is refused is refused again, and explained, when the edit is made.
+        _ = host.foresee(&Request::Batch(edit.to_vec()), &mut |after| {
+            let doubted =
+                old.iter().filter_map(|(name, piece)| after.shape(name).filter(|it| it.is_in_doubt(piece)));
+            values = doubted.filter_map(|it| it.renewed_doubt()).collect();
+        });
+    }
+    (!values.is_empty()).then_some(Request::Set { values })
 }
 
 /// What to say of shapes that have come back under other ids.

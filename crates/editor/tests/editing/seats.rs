@@ -126,8 +126,9 @@ fn a_deleted_fitting_comes_back_to_its_seat_whatever_a_colleague_has_done_to_the
 
 #[test]
 fn one_from_an_earlier_release_comes_back_to_its_seat_or_is_listed() {
-    let changes: [fn(&mut Desk); 3] = [
+    let changes: [fn(&mut Desk); 4] = [
         |desk| desk.turn_pipe("mirror-across"),
+        |desk| desk.edit(json!({"op": "set", "values": {"P.x1": 1000, "P.x2": 0}})),
         |desk| desk.turn_pipe("clockwise"),
         |desk| assert!(desk.define(SLOPES[0])),
     ];
@@ -290,6 +291,41 @@ fn one_that_was_in_doubt_when_it_went_comes_back_unmoved_and_listed() {
         );
         assert_eq!(desk.of("V", ["dx"]), [200.0]);
     }
+}
+
+#[test]
+fn one_that_comes_back_after_a_reversal_that_was_not_counted_is_listed() {
+    let (swap, stretch) = (json!({"P.x1": 1000, "P.x2": 0}), json!({"P.x1": -500, "P.x2": 1500}));
+    for (values, is_listed) in [(swap, true), (stretch, false)] {
+        for is_undone in [false, true] {
+            // Delete gives a seat to a fitting whose formula the editor knows.
+            let own = r#"{"constraint":"c1","eq":"V.x := (P.x1 + P.x2) / 2 + V.dx - 30"}"#;
+            let mut desk = two_pipes(&[OLD_VALVE[0], own, OLD_VALVE[2]]);
+            let pieces = desk.host.layout.shape("V").unwrap().pieces();
+            desk.select(&["V"]);
+            desk.run("delete");
+            desk.edit(json!({"op": "set", "values": values}));
+            if is_undone {
+                desk.run("undo");
+            } else {
+                assert_eq!(desk.editor.bring_back(&mut desk.host, &pieces), NOTHING);
+            }
+            let wrong = is_listed.then_some("P was turned round without V, which may be at its wrong end");
+            assert_eq!(desk.wrongs(), wrong.as_slice(), "{values} {is_undone}");
+            assert_eq!(desk.of("V", ["dx"]), [-200.0]);
+        }
+    }
+}
+
+#[test]
+fn so_is_one_whose_grave_does_not_say_how_its_pipe_ran() {
+    let mut desk = two_pipes(&OLD_VALVE);
+    let mut pieces = desk.host.layout.shape("V").unwrap().pieces();
+    pieces[0] = pieces[0].clone().with_turns_of(None);
+    desk.edit(json!({"op": "delete", "shape": "V"}));
+    desk.edit(json!({"op": "set", "values": {"P.x1": 1000, "P.x2": 0}}));
+    assert_eq!(desk.editor.bring_back(&mut desk.host, &pieces), NOTHING);
+    assert_eq!(desk.wrongs(), ["P was turned round without V, which may be at its wrong end"]);
 }
 
 #[test]

@@ -504,8 +504,9 @@ impl Recorder {
                     Some(BuriedTie { id, shape: view.id(), thing, name: piece.request().stated()?.0.into() })
                 });
             self.rows.extend(buried.map(|tie| Row::Tied(tie.into())));
-            let pieces =
-                [view.piece()].into_iter().chain(ties.into_iter().map(|(.., piece)| piece)).collect();
+            let own =
+                if self.cut.rules == Rules::Level8 { view.piece() } else { view.piece().with_turns_of(None) };
+            let pieces = [own].into_iter().chain(ties.into_iter().map(|(.., piece)| piece)).collect();
             self.rows.push(Row::Buried(Grave { shape: shape.clone(), deletion, pieces }.into()));
             for (id, Doomed { piece, sure }) in lost {
                 let work = Work::Tie { shape: shape.clone(), piece };
