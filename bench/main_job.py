@@ -68,7 +68,7 @@ def generate(args: argparse.Namespace, case: str, folder: Path) -> None:
             sys.exit(made.stderr)
     if backlog:
         add_backlog(folder, 200 * args.seconds)
-    if kinds := [word for word in case.split(",") if word in KINDS]:
+    if kinds := [kind for kind in KINDS if kind in case.split(",")]:
         add_large_edits(folder, kinds, args.seconds, args.seed)
     if copies:
         fold(folder, copies)

@@ -40,6 +40,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Large edits](large-edits.md)
 - [What wide edits cost](what-wide-edits-cost.md)
 - [The whole edit, made cheaper](the-whole-edit-made-cheaper.md)
+- [Small edits beside large ones, on cores of their own](small-edits-on-cores-of-their-own.md)
 - [Moves without a record](moves-without-a-record.md)
 - [Levelling that ends, and relays that come first](levelling-that-ends.md)
 - [An import behind a curtain](an-import-behind-a-curtain.md)
