@@ -4,7 +4,7 @@ use loft_layout::{AttributeView, Id, Layout, Request, ShapeView, Value, attribut
 use loft_piping::{ROUNDING, ShapePiping, TURNED_ROUND};
 
 use super::ports::is_tied;
-use super::stack::{Originals, Unsure, pick, unseated};
+use super::stack::{Originals, Unsure, falling, is_in, pick, unseated};
 use crate::explain::Problem;
 use crate::facing::{catching_up, in_line};
 use crate::figure::{Figure, SYSTEM, Symbol, axis_of, end_field, number, term, text};
@@ -194,7 +194,7 @@ impl Editor {
             let is_seated = positions.iter().flatten().any(holds)
                 && positions.iter().flatten().all(|position| position.ties().next().is_some());
             is_offered(pipe)
-                && !fitting.is_clear_of(pipe, centre.0)
+                && (!fitting.is_clear_of(pipe, centre.0) || model.id() != fitting.id() && is_in(model, pipe))
                 && locked.all(holds)
                 && !is_seated
                 && !own.any(|it| followers.contains(it))
@@ -220,7 +220,9 @@ impl Editor {
             match self.seat_under(layout, [fitting, model], |pipe| !self.selection.contains(pipe.slot())) {
                 Ok(None) => {}
                 Ok(Some(seat)) if originals.are_aimed || !model.is_clear_of(seat.pipe, centre.0) => {
-                    self.tie_up(host, &[], seat.taking(layout, fitting, seat::formula(host)));
+                    let mut ties = seat.taking(layout, fitting, seat::formula(host));
+                    ties[0].values.extend(falling([fitting, model], seat.pipe));
+                    self.tie_up(host, &[], ties);
                 }
                 _ => unsure.push(fitting.name().into_owned()),
             }

@@ -1,7 +1,7 @@
 //! Which pipe takes a fitting, where several lie over each other in the drawing.
 
-use loft_layout::ShapeView;
-use loft_piping::{MOUNTS, ROUNDING, ShapePiping};
+use loft_layout::{ShapeView, Value};
+use loft_piping::{HEIGHTS, MOUNTS, ROUNDING, ShapePiping};
 use rustc_hash::FxHashMap;
 
 use crate::count;
@@ -38,15 +38,26 @@ pub(super) fn pick<'a>(
     let stack = near.iter().filter(|(_, it)| it.distance(at) <= nearest.bore.abs() / 2 + ROUNDING);
     let rank = |(pipe, line): &&(ShapeView, Figure)| {
         model.map(|model| {
-            let is_own =
-                model.tied_slots().any(|it| it == pipe.slot()) || text(model, MOUNTS[2]) == pipe.name();
             let is_across = model.is_flow_upright().is_some_and(|it| it != line.course().pick(false, true));
-            (!is_own, model.is_clear_of(*pipe, at.0), is_across)
+            (!is_in(model, *pipe), model.is_clear_of(*pipe, at.0), is_across)
         })
     };
     let Some(best) = stack.clone().min_by_key(rank) else { return Ok(None) };
     let mut rivals = stack.filter(|it| rank(it) == rank(&best));
     if rivals.any(|(pipe, _)| best.0.is_clear_of(*pipe, at.0)) { Err(Unsure) } else { Ok(Some(*best)) }
+}
+
+/// Whether a fitting is tied to a pipe, or names it as its own.
+pub(super) fn is_in(fitting: ShapeView, pipe: ShapeView) -> bool {
+    fitting.tied_slots().any(|it| it == pipe.slot()) || text(fitting, MOUNTS[2]) == pipe.name()
+}
+
+/// The write that brings a copy with a height of its own as far down its original's pipe as that falls.
+pub(super) fn falling([copy, original]: [ShapeView; 2], pipe: ShapeView) -> Option<(String, Value)> {
+    let own = copy.attribute(HEIGHTS[2]).filter(|it| !it.is_locked() && is_in(original, pipe))?;
+    let under = |it| pipe.run()?.height_at(Figure::of(pipe.layout(), it).bounds().centre().0);
+    let fall = Some(under(original)? - under(copy)?).filter(|&it| it != 0)?;
+    Some((own.name(), Value::Number(copy.height()? - fall)))
 }
 
 /// The remark on fittings that have been left out of the pipes under them.

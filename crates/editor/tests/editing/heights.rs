@@ -249,3 +249,19 @@ fn a_fitting_that_is_placed_or_dragged_on_stacked_pipes_is_in_none_until_it_has_
         assert_eq!((desk.seated_in(), desk.troubles()), (vec!["L".into()], vec![]));
     }
 }
+
+#[test]
+fn a_fitting_with_its_own_height_is_repeated_down_its_falling_pipe() {
+    let mut desk = Desk::new(&[]);
+    desk.edit(
+        json!({"op": "create", "shape": "P", "kind": "pipe", "x2": 5000, "z1": 1000, "z2": 500, "bore": 50,
+        "start_open": "x", "end_open": "x"}),
+    );
+    desk.edit(json!({"op": "create", "shape": "V", "kind": "valve", "x": 900, "y": -100, "w": 200, "h": 200, "z": 900}));
+    desk.edit(json!({"op": "define", "constraint": "c", "eq": "V.cy = P.y1"}));
+    desk.select(&["V"]);
+    desk.call("repeat", json!({"copies": "1", "across": "2000", "down": ""}));
+    assert_eq!((desk.seated_in(), desk.troubles()), (vec!["P".into()], vec![]));
+    let copy = desk.selected().remove(0);
+    assert_eq!(desk.mm([&format!("{copy}.z")]), [700.0]);
+}
