@@ -77,6 +77,8 @@ A name never changes, so a relay whose machine is given another rack is replaced
 `loft-sim delays --relays 6 rack-down` stops a rack at every site. With 150 copies the slowest edit took 115 ms before. With 400 it now takes 72 ms. The simulator's handshakes are quick, which may be why it never showed the half second.
 The first run on real processes placed no relay at all: a node checked names with only one dot, which neither model does. The test of relays now has racks.
 
+With one site, 310 copies on six relays and 200 edits a second, at a load of 150 to 590, the longest wait to see an edit around a rack's death was then 103, 270 and 141 ms. In the controls it was 253, 631 and 80. So the death can no longer be told from the noise.
+
 ## Containers
 
 Linux shows a container the whole host's memory and load. A machine now takes the least limit of its control group and those above it, of either version.
