@@ -63,6 +63,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [One beat for a crowded machine](one-beat.md)
 - [What stands above the wire](what-stands-above-the-wire.md)
 - [What a packet costs](what-a-packet-costs.md)
+- [One cadence](one-cadence.md)
 - [Solving while behind](solving-while-behind.md)
 - [Small edits behind large ones](small-edits-behind-large-ones.md)
 - [What large edits still cost](what-large-edits-still-cost.md)
