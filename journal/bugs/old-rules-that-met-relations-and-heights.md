@@ -7,6 +7,7 @@ A walk through [relations](../../docs/relations.md) and [fabrication](../../docs
 | After a thaw, each row "has no width", and no release can be made | A size of 0 counts once it has been written, and a thaw writes what was frozen | A row is never flat. A thaw's write gives no size |
 | A leg 300 mm off its pipe was not listed, so accepting the broken total released it | A broken check on two shapes speaks for their other problems | A relation does not |
 | **Lock** on the last pump of a row held only its `y`, and a drag of any pump moved it | A computed position needs no lock | It is locked by a relation, `D.x = 900`, which leaves the row its other freedom. The pitch may be restated on that, so **Unlock** restates it again. Under a bound it is refused |
+| A script's move of that locked pump was `applied`, and nothing moved | A write that goes through a relation takes the value that it reaches, so it never looked held | One that stops short is listed as `held`, and a move of nothing else is refused |
 | A valve halfway up a riser closed both its ends | Only a pipe has a height, and the drawing has the valve over both | A riser's end must be within the fitting's length |
 | Flanges against a valve, on a fall of 15°, had pieces of 1.591 mm and four more welds between | A symbol keeps its middle and its length, so neighbours part along a slope | A `joint` problem |
 

@@ -169,7 +169,7 @@ scenario(
     await ann.enter("release-name", "rev-A");
     await ann.says("release-make", /^Release without site c$/);
     await ann.the("release-make").click();
-    await ann.says("release-without", /^Made without site c, away since /);
+    await ann.says("release-without", /^Made without site c, away since (?!at |on )/);
     await ann.page.keyboard.press("Escape");
 
     cluster.cut();

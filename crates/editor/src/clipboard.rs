@@ -80,10 +80,16 @@ impl Editor {
         };
         let shapes = self.selection.shapes(layout);
         let left = shapes.iter().flat_map(|shape| shape.constraints()).filter(is_left);
-        let left = BTreeMap::from_iter(left.map(|it| (it.id(), it)));
-        let named =
-            Vec::from_iter(left.values().take(MOST_NAMED).map(|it| format!("“{:.80}”", describe(it).eq)));
-        let rest = left.len() - named.len();
+        let mut left = BTreeMap::from_iter(left.map(|it| (it.id(), it)));
+        let pins = pins_of(shapes.iter().copied());
+        pins.iter().filter_map(enforcer_of).for_each(|it| _ = left.remove(&it.id()));
+        let pinned = pins
+            .iter()
+            .filter_map(|it| it.kept())
+            .map(|it| format!("{} = {}", it.typed.left, it.typed.right));
+        let all = left.values().map(|it| describe(it).eq).chain(pinned);
+        let named = Vec::from_iter(all.take(MOST_NAMED).map(|eq| format!("“{eq:.80}”")));
+        let rest = left.len() + pins.len() - named.len();
         let rest = if rest > 0 { format!(" and {}", count(rest, "other constraint")) } else { String::new() };
         (!named.is_empty())
             .then(|| format!("The copy has plain values in place of {}{rest}.", named.join(", ")))

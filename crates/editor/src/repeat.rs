@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use loft_formats::{FormatError, Object};
 use loft_layout::{Layout, MAX_LENGTH, Reason, Refusal, Request, Value};
+use loft_piping::spec::ROW_KIND;
 use loft_piping::{LayoutPiping, ShapePiping, TAGS};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -81,6 +82,13 @@ impl Repeat {
     pub fn work_out(&self, layout: &Layout, seed: u64, has_roots: bool) -> Result<Repeated, Refusal> {
         if let Some(name) = self.shapes.iter().find(|it| layout.shape(it).is_none()) {
             return Err(Refusal::new(Reason::Unknown, format!("there is no shape {name:.200}")));
+        }
+        if let Some(name) =
+            self.shapes.iter().find(|it| layout.shape(it).is_some_and(|it| it.kind() == ROW_KIND))
+        {
+            return Err(Refusal::malformed(format!(
+                "{name} is a row of a specification, and cannot be repeated"
+            )));
         }
         if self.shapes.is_empty() {
             return Err(Refusal::malformed("name the shapes to repeat"));

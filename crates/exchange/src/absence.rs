@@ -61,19 +61,26 @@ pub struct Outcome {
     pub added: usize,
     /// If not, they could no longer be told from other edits, and every change since the release is counted.
     pub sure: bool,
+    /// The sites that will never return. Only the edits that had left them count.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub gone: Vec<String>,
 }
 
 impl fmt::Display for Return {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         let (release, sites) = (&self.release, self.without.join(" and site "));
-        let Some(Outcome { shapes, count, added, sure }) = &self.outcome else {
+        let Some(Outcome { shapes, count, added, sure, gone }) = &self.outcome else {
             return write!(formatter, "site {sites} has yet to return to release {release}");
         };
-        let cause = if *sure { "the returning edits" } else { "the edits since" };
-        write!(
-            formatter,
-            "site {sites} is back, and {cause} changed {count} of the shapes of release {release}"
-        )?;
+        let fate =
+            |site| format!("site {site} is {}", if gone.contains(site) { "gone for good" } else { "back" });
+        let fates = Vec::from_iter(self.without.iter().map(fate)).join(" and ");
+        let cause = match (sure, gone.is_empty()) {
+            (true, true) => "the returning edits",
+            (true, false) => "the edits that still came",
+            (false, _) => "the edits since",
+        };
+        write!(formatter, "{fates}, and {cause} changed {count} of the shapes of release {release}")?;
         write!(formatter, "{}", listed(shapes, count - shapes.len()))?;
         if *added > 0 { write!(formatter, ", and added {added}") } else { Ok(()) }
     }
@@ -165,6 +172,16 @@ impl fmt::Display for Caveat {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_abandoned_site_is_not_said_to_be_back() {
+        let outcome = Outcome { shapes: Vec::new(), count: 0, added: 0, sure: true, gone: vec!["c".into()] };
+        let (release, user, without) = ("A".into(), "ann".into(), vec!["b".into(), "c".into()]);
+        assert_eq!(
+            Return { release, user, without, outcome: Some(outcome) }.to_string(),
+            "site b is back and site c is gone for good, and the edits that still came changed 0 of the shapes of release A"
+        );
+    }
 
     #[test]
     fn a_caveat_names_sites_times_and_work_in_plain_letters() {

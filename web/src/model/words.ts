@@ -23,3 +23,8 @@ export function when(timeMs: number): string {
   const clock = time.toLocaleTimeString([], { timeStyle: "short" });
   return today ? `at ${clock}` : `on ${time.toLocaleDateString([], { dateStyle: "medium" })} at ${clock}`;
 }
+
+/** The same after "since". */
+export function since(timeMs: number): string {
+  return `since ${when(timeMs).replace(/^(at|on) /, "")}`;
+}

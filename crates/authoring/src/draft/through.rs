@@ -2,7 +2,7 @@
 
 use loft_layout::{Reason, Refusal, Request, Value, attribute_name};
 use loft_solver::{Attr, in_range};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Draft;
 use super::writes::Write;
@@ -28,6 +28,7 @@ impl Draft<'_> {
     /// Adds the writes to the levers of those among some writes that go through, and returns the attributes of the latter.
     ///
     /// Those stay, with the values that they come to. So they show even if a colleague has removed their constraints unheard.
+    /// One that stops short of its aim is noted as held.
     pub(super) fn go_through(&mut self, writes: &mut Vec<Write>) -> Result<FxHashSet<Attr>, Refusal> {
         let (mut aims, mut passing) = (Vec::new(), FxHashSet::default());
         let is_locked = |draft: &Self, attr| draft.layout.raw().solver().is_locked(attr);
@@ -53,9 +54,17 @@ impl Draft<'_> {
         let is_free = |it: &&Write| it.number().is_some_and(|(attr, _)| !is_locked(self, attr));
         let free = Vec::from_iter(writes.iter().filter(is_free).cloned());
         let fixed = FxHashSet::from_iter(free.iter().filter_map(|it| it.attr));
+        let before =
+            FxHashMap::from_iter(passing.iter().map(|&it| (it, self.layout.raw().solver().value(it))));
         self.write_together(free)?;
         let levers = self.pull(&aims, fixed)?;
-        let solver = self.layout.raw().solver();
+        let (raw, solver) = (self.layout.raw(), self.layout.raw().solver());
+        for (attr, aim) in writes.iter().filter_map(Write::number).filter(|it| passing.contains(&it.0)) {
+            let reached = solver.value(attr);
+            if reached.abs_diff(aim) > ROUNDING || reached != aim && reached == before[&attr] {
+                self.held.push((raw.attr_name(attr), Value::Number(aim)));
+            }
+        }
         for write in writes.iter_mut().filter(|it| it.attr.is_some_and(|attr| passing.contains(&attr))) {
             let reached = write.attr.map(|attr| solver.value(attr)).filter(|&it| in_range(it));
             write.value = Value::Number(reached.ok_or_else(too_far)?);

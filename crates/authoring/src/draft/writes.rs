@@ -121,20 +121,22 @@ impl Draft<'_> {
                 writes.push(self.checked_write(shape, &field, value, true)?);
             }
         }
-        if !self.go_through(&mut writes)?.is_empty() {
+        let passing = self.go_through(&mut writes)?;
+        if !passing.is_empty() {
             self.spell_writes(&writes);
         }
         self.spare_held_rivals(&mut writes);
         self.refuse_if_all_held(writes.iter().map(|it| (it.shape, it.attr)))?;
-        self.note_held(&writes);
+        self.note_held(&writes, &passing);
         writes.retain(|it| !it.field.is_ousted_by(&it.value));
         self.write_together(writes)
     }
 
-    /// Lists those of some writes that will not show, for a lock or a freeze.
-    fn note_held(&mut self, writes: &[Write]) {
+    /// Lists those of some writes that will not show, for a lock or a freeze. Those that went through have been seen to.
+    fn note_held(&mut self, writes: &[Write], passing: &FxHashSet<Attr>) {
         let (layout, mut holds) = (&*self.layout, self.layout.holds());
-        for Write { shape, attr, field, value } in writes.iter().filter(|_| writes.len() > 1) {
+        let stays = |it: &&Write| writes.len() > 1 && !it.attr.is_some_and(|attr| passing.contains(&attr));
+        for Write { shape, attr, field, value } in writes.iter().filter(stays) {
             let is_frozen =
                 || layout.has_freezes() && layout.shape_at(*shape).is_some_and(|it| it.is_frozen());
             if attr.is_some_and(|attr| holds.on(attr) != Hold::Free) || is_frozen() {
@@ -210,6 +212,7 @@ impl Draft<'_> {
             locked.retain(stays);
             if !passing.is_empty() {
                 self.spell_writes(&writes);
+                self.refuse_if_all_held(writes.iter().map(|it| (it.shape, it.attr)))?;
             }
         }
         if writes.is_empty() {

@@ -1,6 +1,6 @@
 //! A refusal or rejection in plain words, with what to highlight and the ways out.
 
-use loft_authoring::obstacles;
+use loft_authoring::{obstacles, wanted_by};
 use loft_layout::{
     ConstraintView, Id, Layout, Piece, Reason, Refusal, Rejection, Request, Verdict, attributes_in,
     identity_in,
@@ -292,7 +292,9 @@ impl Problem {
                     if locks == 1 { "another constraint".into() } else { count(locks, "other constraint") };
                 let message =
                     format!("Nothing is left for it to move: all that it could adjust is held by {holders}.");
-                Self::new(reason, "That competes with a lock", message)
+                let is_bound = others.iter().any(|it| wanted_by(it).is_some());
+                let title = if is_bound { "That competes with a bound" } else { "That competes with a lock" };
+                Self::new(reason, title, message)
             }
             _ if total == 0 => {
                 Self::new(reason, "That would close a loop", "It would make a value depend on itself.".into())

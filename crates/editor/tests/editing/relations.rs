@@ -1,5 +1,7 @@
 //! Relations that look like loops, and bounds, as one person makes and uses them.
 
+use loft_authoring::Authoring;
+use loft_layout::{Reason, Writer};
 use loft_piping::{LayoutPiping, ProblemKind};
 use serde_json::{Value as Json, json};
 
@@ -311,4 +313,34 @@ fn a_lock_is_refused_where_a_bound_would_go_on_pushing() {
     assert!(desk.define("B.x >= A.right + 600"));
     assert!(!desk.constrain(&["B"], "lock"), "{:?}", desk.equations());
     assert_eq!(desk.problem()["reason"], "conflict");
+    assert_eq!(desk.problem()["title"], "That competes with a bound");
+}
+
+#[test]
+fn a_script_is_told_what_the_lock_of_a_related_shape_holds_and_what_its_copies_lack() {
+    let mut desk = Desk::boxes(&[(0, 0), (300, 0), (600, 0), (900, 0)], &[]);
+    assert!(desk.define("C.x - B.x = B.x - A.x") && desk.define("D.x - C.x = C.x - B.x"));
+    let held = |desk: &Desk, request: Json| {
+        let (mut layout, request) = (desk.host.layout.clone(), request.to_string());
+        let request = loft_formats::parse_edit(&request).unwrap();
+        let made = layout.author(Writer::from_random(9), layout.latest_time() + 1, &request);
+        made.map(|it| it.held).map_err(|it| it.reason)
+    };
+    let moving = |shapes: &[&str], dx: f64| json!({"op": "move", "shapes": shapes, "dx": dx});
+    let row = ["A", "B", "C", "D"];
+    for shapes in [&row[..], &["C"], &["D"]] {
+        assert_eq!(held(&desk, moving(shapes, 5.001)), Ok(vec![]), "{shapes:?}");
+    }
+
+    assert!(desk.constrain(&["D"], "lock"));
+    assert_eq!(held(&desk, moving(&["D"], 5.0)), Err(Reason::Locked));
+    for dx in [5.0, 0.2] {
+        assert!(held(&desk, moving(&row, dx)).unwrap().contains(&"D.x".into()), "{dx}");
+    }
+    assert_eq!(held(&desk, json!({"op": "set", "values": {"A.y": 7, "D.x": 905}})), Ok(vec!["D.x".into()]));
+
+    let asked = json!({"shapes": row, "copies": 1, "dy": 500}).to_string();
+    let asked = loft_editor::Repeat::read(&mut loft_formats::Object::parse(&asked).unwrap()).unwrap();
+    let left_out = asked.work_out(&desk.host.layout, 7, true).unwrap().left_out;
+    assert_eq!(left_out, ["The copy has plain values in place of “D.y := 0”, “D.x = 900”."]);
 }

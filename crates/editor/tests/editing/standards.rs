@@ -205,3 +205,13 @@ fn a_script_gets_what_the_editor_makes_as_one_edit() {
         assert!(made.copies.len() == 2 && shapes.iter().all(|&it| kind(it) == kind(&made.copies[1][it])));
     }
 }
+
+#[test]
+fn a_script_cannot_repeat_a_row_of_a_specification() {
+    let mut desk = Desk::boxes(&[(0, 0)], &[]);
+    desk.edit(json!({"op": "create", "shape": "Row", "kind": loft_piping::spec::ROW_KIND}));
+    let asked = json!({"shapes": ["A", "Row"], "copies": 1, "dx": 500}).to_string();
+    let asked = loft_editor::Repeat::read(&mut loft_formats::Object::parse(&asked).unwrap()).unwrap();
+    let refusal = asked.work_out(&desk.host.layout, 7, true).err().expect("it is refused");
+    assert_eq!(refusal.message, "Row is a row of a specification, and cannot be repeated");
+}

@@ -95,6 +95,9 @@ async fn tell(node: &Arc<Node>) -> Result<(), Problem> {
     live.await_record(true).await?;
     for (mut record, Release { name, part, contents, .. }, merged) in cases {
         let settled = live.settled_copy().await?;
+        let roster = node.listing().roster.clone();
+        let is_gone = |name: &&String| roster.serving_sites().all(|site| roster.sites[site] != **name);
+        let gone = Vec::from_iter(record.without.iter().filter(is_gone).cloned());
         let compare = move |release: &mut Layout| {
             let merged = merged.and_then(|it| Layout::load(&it).ok());
             let sure = merged.is_some();
@@ -104,7 +107,7 @@ async fn tell(node: &Arc<Node>) -> Result<(), Problem> {
                 size_bytes += id.len() + 3;
                 size_bytes <= MOST_ID_BYTES
             });
-            Outcome { shapes: shapes.collect(), count, added, sure }
+            Outcome { shapes: shapes.collect(), count, added, sure, gone }
         };
         record.outcome = Some(releases::with_stored(node, contents.state, compare).await?);
         node.register

@@ -1,7 +1,7 @@
 /** The list of releases, with the form that makes one, and the bar of a tab that shows one. */
 
 import { type Release, releasePath, type Unaccepted } from "../../model/past";
-import { count, when } from "../../model/words";
+import { count, since, when } from "../../model/words";
 import { canEdit, me } from "../access/session";
 import { releaseLink } from "../address";
 import { currentBranch } from "../branch";
@@ -49,10 +49,8 @@ function restoreButton(name: string, close: () => void): HTMLElement {
 }
 
 /** What a release lacks, if it was made without a site. */
-function lacks({ since = {}, unseen = [] }: Release): Child {
-  const sites = Object.entries(since).map(
-    ([site, time]) => `site ${site}, away since ${when(Date.parse(time))}`,
-  );
+function lacks({ since: times = {}, unseen = [] }: Release): Child {
+  const sites = Object.entries(times).map(([site, time]) => `site ${site}, away ${since(Date.parse(time))}`);
   const work = unseen.map(
     ({ user, edits, shapes }) =>
       ` It leaves out ${count(edits, "unseen edit")} by ${user}${shapes.length > 0 ? `: ${shapes.slice(0, MOST_UNSEEN).join(", ")}` : ""}.`,
