@@ -46,6 +46,6 @@ A token that a new secret has ended sounds the same, so it no longer erases a br
 
 A folder with unsaved edits was refused before any of that, so the one that had most to lose gave no file. Holding it like the others would take the edits out of the journal, and a mistaken cluster file would then keep them
 from a cluster that still runs. So it is still refused, but first writes the file, with the edits that rest on the stored copy. A running client with no folder writes its file when it is refused, and again at its end if it has
-unsaved edits. No node tells a stranger its cluster's name, so a new secret also gives that file. A client that does not trust the new cluster's certificate hears no refusal, takes that for an outage, and has only `export`.
+unsaved edits. No node tells a stranger its cluster's name, so a new secret also gives that file. With certificates a client hears no refusal, since it hangs up first, so another authority's certificate counts as one.
 
 The simulator's desks do not hold, so only `copy/tests/transcripts/held.rs` and tests with real processes and browsers run this.

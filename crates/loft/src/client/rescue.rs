@@ -32,9 +32,14 @@ pub fn announce(path: &Path) -> ObjectWriter {
     event::plain("rescued", None).field("path", &path.to_string_lossy()).field("message", &MESSAGE)
 }
 
+/// Whether a connection has failed because a node's certificate is another authority's, as a restored cluster's is.
+pub fn is_foreign_certificate(cause: &str) -> bool {
+    cause.ends_with("invalid peer certificate: UnknownIssuer")
+}
+
 /// Puts a copy that has no folder in a file, if its refusal may come from another cluster, which lacks what it shows.
 pub fn if_refused_by_another(client: &Client, refusal: &str) -> Option<String> {
-    may_be_another_cluster(refusal).then_some(())?;
+    (may_be_another_cluster(refusal) || is_foreign_certificate(refusal)).then_some(())?;
     let complain = |error: &_| eprintln!("loft: `export` this copy, which is in no file: {error:#}");
     let path = client.rescue_unstored().inspect_err(complain).ok()??.to_string_lossy().into_owned();
     eprintln!(

@@ -559,11 +559,25 @@ impl Session {
                     .print(event::plain(kind, None).field("message", &cause).optional("path", path))?;
                 (self.lost, self.refusal) = (true, cause);
             }
+            Event::Disconnected { server, cause, .. }
+                if rescue::is_foreign_certificate(&cause) && self.refusal != cause =>
+            {
+                eprintln!("loft: {} has another cluster's certificate", self.client.node(server).name);
+                if let Some(path) = rescue::if_refused_by_another(&self.client, &cause) {
+                    self.answers.print(
+                        event::plain("not_saving", None).field("message", &cause).field("path", &path),
+                    )?;
+                }
+                (self.lost, self.refusal) = (true, cause);
+            }
             Event::Disconnected { server, cause, .. } if self.online && !self.lost => {
                 self.lost = true;
                 eprintln!("loft: left {}: {cause}", self.client.node(server).name);
             }
             Event::Connected { server } if std::mem::take(&mut self.lost) => {
+                if rescue::is_foreign_certificate(&self.refusal) {
+                    self.refusal.clear();
+                }
                 eprintln!("loft: connected to {}", self.client.node(server).name);
             }
             Event::NotSaving { cause } => {

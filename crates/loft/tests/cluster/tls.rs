@@ -92,6 +92,26 @@ fn nodes_know_each_other_by_certificate_and_log_no_secret() {
 }
 
 #[test]
+fn a_running_client_gets_a_file_when_another_authoritys_cluster_takes_the_address() {
+    let ([earlier, later], (address, _claim)) =
+        ([(); 2].map(|()| tempfile::tempdir().unwrap()), free_address());
+    let serve = |dir: &Path| {
+        run(dir, &format!("init a={address}"));
+        run(dir, "certificates");
+        Process::start(&mut in_folder(dir, "serve --cluster cluster.json --name a-1 --dir a-1 --new"))
+    };
+    let (node, mut program) = (serve(earlier.path()), loft());
+    program.current_dir(earlier.path());
+    let mut running = Copy::open_as(program, &earlier.path().join("cluster.json"), "a", &[]);
+    running.save_box("Lost", 1);
+    drop(node);
+    let _node = serve(later.path());
+    let mut paths = std::iter::repeat_with(|| running.hear("not_saving")["path"].as_str().map(String::from));
+    let rescued = fs::read_to_string(paths.find_map(|it| it).unwrap()).unwrap();
+    assert!(rescued.contains(r#""shape":"Lost""#), "{rescued}");
+}
+
+#[test]
 fn beyond_loopback_tls_is_on_unless_it_is_switched_off() {
     let root = tempfile::tempdir().unwrap();
     let dir = root.path();
