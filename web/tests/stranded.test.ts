@@ -7,9 +7,12 @@ import type { News } from "../src/model/messages";
 import { Cluster } from "./harness/cluster";
 import { keep, takeRescued } from "./harness/keeping";
 import { box, scenario } from "./harness/scenario";
+import { Tab } from "./harness/tab";
 import { becomes } from "./harness/wait";
 
 declare const loft: { latest: Partial<News> };
+
+Tab.expected = /^Presence: the token is damaged/;
 
 const layout = [box("A", 450, 150), box("B", 700, 300)];
 
@@ -18,6 +21,16 @@ async function saveLost(cluster: Cluster): Promise<void> {
   const native = await cluster.native(2);
   await native.ask({ op: "create", ...box("Lost", 450, 400) }, "saved");
   await native.close();
+}
+
+/** Runs a cluster from a backup in its place, at the first server's address. */
+async function whileRestored(cluster: Cluster, backup: string, act: (restored: Cluster) => Promise<void>) {
+  const servers = [0, 1, 2].flatMap((site) => cluster.at(site));
+  await Promise.all(servers.map(({ name }) => cluster.kill(name)));
+  const shape = ["--sites", "1", "--servers", "1", "--port", servers[0].address.split(":")[1]];
+  const restored = await Cluster.start([...shape, "--restore", backup]);
+  await act(restored).finally(() => restored.stop());
+  await Promise.all(servers.map(({ name }) => cluster.restart(name)));
 }
 
 scenario(
@@ -120,11 +133,7 @@ scenario(
     await ann.sync();
     await keep(ann);
     await ann.page.goto("about:blank");
-    const [{ name, address }] = cluster.at(0);
-    await cluster.kill(name);
-    const shape = ["--sites", "1", "--servers", "1", "--port", address.split(":")[1]];
-    const restored = await Cluster.start([...shape, "--restore", backup]);
-    try {
+    await whileRestored(cluster, backup, async (restored) => {
       await ann.page.goto(restored.urlAt(0).split("#")[0]);
       await ann.says("sign-in-problem", /another cluster/);
       await ann.page.goto("about:blank");
@@ -139,10 +148,27 @@ scenario(
       await ann.page.reload();
       await becomes(() => ann.latest("rescued"), []);
       await ann.page.close();
-    } finally {
-      await restored.stop();
-    }
-    await cluster.restart(name);
+    });
+  },
+);
+
+scenario(
+  "a running tab that keeps no layout holds what it shows when its cluster is restored, and offers that after the sign-in",
+  { layout, people: 1 },
+  async ({ ann, cluster }) => {
+    const backup = join(dirname(cluster.file), "before.loftbackup");
+    cluster.command("backup", "create", backup);
+    await saveLost(cluster);
+    await ann.sync();
+    await whileRestored(cluster, backup, async (restored) => {
+      await ann.says("signed-out", /last to have the changes since\. This browser holds what it shows/);
+      assert.doesNotMatch(await ann.the("signed-out").innerText(), /All your edits are saved/);
+      await ann.enter("secret", JSON.parse(readFileSync(restored.file, "utf8")).secret);
+      await ann.says("rescued", /another cluster/);
+      await ann.has({ "A.x": 450, "Lost.x": null });
+      assert.match(await takeRescued(ann), /"shape":"Lost"/);
+      await ann.page.close();
+    });
   },
 );
 

@@ -136,7 +136,7 @@ impl Connector {
         let nodes =
             site.map_or_else(|| Ok(self.cluster.nodes.iter().collect()), |it| self.cluster.nodes_at(it));
         let mut problem = anyhow!("the cluster file lists none");
-        let mut may_have_acted = None;
+        let (mut may_have_acted, mut is_explained) = (None, false);
         for node in nodes?.into_iter().filter(|node| node.role == Role::Server) {
             let request = request(self.at(&node.address)).build()?;
             let (may_repeat, acts) = (request.method().is_idempotent(), !request.method().is_safe());
@@ -162,10 +162,15 @@ impl Connector {
                     if status != StatusCode::SERVICE_UNAVAILABLE {
                         bail!("{}", text.trim_end());
                     }
+                    is_explained = true;
                     text
                 }
                 Err((is_unsent, error)) if may_repeat || is_unsent => {
                     may_have_acted = may_have_acted.or((acts && !is_unsent).then_some(&node.name));
+                    // A server's own words say more than another's silence.
+                    if is_explained {
+                        continue;
+                    }
                     anyhow!(error).root_cause().to_string()
                 }
                 Err((_, error)) => bail!(

@@ -1,6 +1,9 @@
 //! What the commands for releases, history and backups share: asking a server, and reading its answer.
 
+use std::sync::OnceLock;
+
 use anyhow::{Result, bail};
+use futures_util::TryFutureExt;
 use loft_cluster::{ClusterFile, Node, Role};
 use loft_exchange::Caveat;
 use loft_link::reqwest::{RequestBuilder, Response};
@@ -79,8 +82,17 @@ impl Remote {
         let nodes =
             site.as_deref().map_or(Ok(Vec::from_iter(&cluster.nodes)), |site| cluster.nodes_at(site))?;
         let servers = Vec::from_iter(nodes.into_iter().filter(|node| node.role == Role::Server).cloned());
-        let ask = |place: usize| probe(cluster.clone(), servers[place].clone());
-        let first = &servers[choosing::fittest(servers.len(), ask, is_for_history).await?].name;
+        let waits = Vec::from_iter(servers.iter().map(|_| OnceLock::new()));
+        let ask = |place: usize| {
+            let wait = &waits[place];
+            probe(cluster.clone(), servers[place].clone())
+                .inspect_ok(|status| _ = wait.set(wait_to_vote(status)))
+        };
+        let place = choosing::fittest(servers.len(), ask, is_for_history).await?;
+        let first = &servers[place].name;
+        if let Some(Some(wait)) = waits[place].get() {
+            eprintln!("loft: {first} has no arbiter: {wait}");
+        }
         cluster.nodes.sort_by_key(|node| node.name != *first);
         Ok(Remote { connector: Connector::new(&cluster)?, site })
     }
@@ -127,6 +139,11 @@ impl Remote {
     pub async fn call(&self, request: impl Fn(Endpoint) -> RequestBuilder) -> Result<Response> {
         self.connector.call(self.site.as_deref(), request).await
     }
+}
+
+/// What a server waits for that has no arbiter, and may not yet vote for one. Most requests then wait too.
+fn wait_to_vote(status: &NodeStatus) -> Option<String> {
+    status.server.as_ref().filter(|it| it.arbiter.is_none() && !it.voting)?.awaits.clone()
 }
 
 async fn probe(cluster: ClusterFile, node: Node) -> Result<NodeStatus> {

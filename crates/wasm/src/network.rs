@@ -172,7 +172,8 @@ impl Session {
             Event::Checked { matched: false } => json!({"type": "mismatch"}),
             Event::Connected { server } => json!({"type": "connected", "server": server}),
             Event::Disconnected { cause, permanent, .. } => {
-                json!({"type": "disconnected", "cause": cause, "permanent": permanent})
+                let is_unknown = loft_wire::revocation::may_be_another_cluster(&cause);
+                json!({"type": "disconnected", "cause": cause, "permanent": permanent, "isUnknown": is_unknown})
             }
             Event::Shelved { branch, outcome: Ok(_) } => json!({"type": "shelved", "branch": branch?}),
             Event::Shelved { outcome: Err(refusal), .. } => {

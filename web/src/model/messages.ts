@@ -84,6 +84,8 @@ export type Status = {
   canStore: boolean;
   /** Whether the cluster has been upgraded past this page. */
   outdated: boolean;
+  /** Whether the cluster no longer knows this tab's sign-in, as after a restore from a backup. */
+  unknown: boolean;
   node: string | null;
   /** The address of that node's WebSockets. */
   origin: string | null;

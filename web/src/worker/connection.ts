@@ -21,7 +21,7 @@ export type CopyEvent =
   | { type: "fate"; name: string; isLost: boolean }
   | { type: "synced"; id: number }
   | { type: "connected"; server: number }
-  | { type: "disconnected"; cause: string; permanent: boolean }
+  | { type: "disconnected"; cause: string; permanent: boolean; isUnknown: boolean }
   | { type: "branches"; branches: Branches; moves: number }
   | { type: "shelved"; branch: string }
   | { type: "unshelved" | "unkept" | "ended"; text: string }
@@ -68,6 +68,8 @@ export class Connection {
   private outdated = false;
   private refused = false;
   private stranded = false;
+  /** Whether a node has refused it as another cluster would. */
+  private unknown = false;
   private storing = false;
   /** When the last write ended, until the copy has been told. */
   private storedAt: number | null = null;
@@ -240,11 +242,14 @@ export class Connection {
       void this.keeping.holding.holdOwn(this.session);
     } else if (event.type === "connected") {
       [this.server, this.refused, this.stranded, this.cause] = [event.server, false, false, ""];
+      this.unknown = false;
       this.keeping.holding.releaseOwn();
     } else if (event.type === "disconnected") {
       if (this.server !== null) this.lostAt = performance.now();
       this.server = null;
       if (event.permanent || !this.refused) [this.cause, this.refused] = [event.cause, event.permanent];
+      this.unknown ||= event.isUnknown && this.ready;
+      if (this.unknown) void this.keeping.holding.holdOwn(this.session);
     } else if (event.type === "synced") {
       for (const [id, resolve] of this.syncs) {
         if (id <= event.id && this.syncs.delete(id)) resolve();
@@ -264,6 +269,7 @@ export class Connection {
       status.volatile,
       status.canStore,
       status.outdated,
+      status.unknown,
       status.elsewhere,
       status.withheld,
       status.aside,
@@ -302,6 +308,7 @@ export class Connection {
       paused,
       volatile,
       outdated: this.outdated,
+      unknown: this.unknown,
       canStore,
       node,
       origin,

@@ -20,7 +20,7 @@ async function notesIn(name: string): Promise<[string, Note][]> {
 export class Holding {
   private readonly notes = new Map<string, Note>();
   private written: Promise<unknown> = Promise.resolve();
-  /** The name under which this tab is held, while it is stranded. */
+  /** The name under which this tab is held, while it is stranded or its cluster may have been replaced. */
   private own: string | null = null;
 
   constructor(private readonly owner: Owner) {}

@@ -146,7 +146,14 @@ fn init_and_serve_make_a_cluster_only_on_purpose() {
         command
     };
     let names = ["yard-1", "yard-2", "yard-3"];
-    let servers = names.map(|name| Process::start(serve(name, name).arg("--new")));
+    let start = |name: &str| Process::start(serve(name, name).arg("--new"));
+    let mut servers = Vec::from(["yard-1", "yard-2"].map(start));
+    eventually("a command says whom the first start waits for", || {
+        let listing =
+            loft().current_dir(&root).args(["release", "list", "--cluster", "cluster.json"]).output();
+        String::from_utf8(listing.unwrap().stderr).unwrap().contains("wait for yard-3")
+    });
+    servers.push(start("yard-3"));
     Copy::open(&path, "yard").save_box("A", 1);
     drop(servers);
 

@@ -18,6 +18,7 @@ use crate::once_released;
 use crate::process::{Ending, LAST_WORDS, bind, block_on, loopback_for, max_connections};
 
 const JOIN_TIMEOUT: Duration = Duration::from_secs(30);
+const QUIET_WAIT: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// How to start a machine's process.
@@ -120,7 +121,16 @@ async fn join(machine: &Machine, rack: Option<String>) -> Result<()> {
     let loft_roster::Node { name, site, address } = &machine.options.own;
     let change =
         Change::JoinMachine { machine: name.clone(), site: site.clone(), address: address.clone(), rack };
-    ask_for(machine, &change).await?;
+    let mut asking = std::pin::pin!(ask_for(machine, &change));
+    match tokio::time::timeout(QUIET_WAIT, &mut asking).await {
+        Ok(outcome) => outcome?,
+        Err(_) => {
+            tracing::warn!(
+                "{name} is not listed until the directory has an arbiter: `loft status` says what that waits for"
+            );
+            asking.await?
+        }
+    }
     tracing::info!("{name} is one of the cluster's machines");
     machine.report_now.notify_one();
     Ok(())

@@ -8,6 +8,7 @@ import { waitingInWords } from "../other-layouts";
 import { cover, showCover } from "../panels/cover";
 import { button, openSheet } from "../panels/dialog";
 import { fetchLayouts, type Listed, layoutList } from "../panels/layouts";
+import { downloadCopy } from "../panels/stranded";
 import { Refused, sentence } from "../server";
 import { finishTyping, hasDraft, keepEdits } from "../unsaved";
 import { latest, on } from "../worker";
@@ -155,8 +156,14 @@ function fateOfWork(): string {
   const draft =
     hasDraft() && "What you were typing in the inspector has not been added, and signing in clears it.";
   const others = waitingInWords();
-  const saved = canEdit() && !draft && !others && "All your edits are saved.";
-  return [sentence(cause), unsaved > 0 ? kept : saved, others && `This browser keeps ${others}.`, draft]
+  const saved = canEdit() && !draft && !others && !latest.status?.unknown && "All your edits are saved.";
+  const rescue = latest.held
+    ? "This browser holds what it shows, and a restored cluster offers you that as a file."
+    : "Download this copy before you leave.";
+  const last =
+    latest.status?.unknown &&
+    `After a restore from a backup, this tab may be the last to have the changes since. ${rescue}`;
+  return [sentence(cause), last, unsaved > 0 ? kept : saved, others && `This browser keeps ${others}.`, draft]
     .filter(Boolean)
     .join(" ");
 }
@@ -168,7 +175,9 @@ export async function showSignedOut(): Promise<void> {
   await finishTyping();
   showFate(fateOfWork());
   document.querySelector<HTMLDialogElement>("[data-testid=signed-out]")?.close();
-  openSheet("You are signed out", { testid: "signed-out" }, fate, controls(""));
+  const save =
+    latest.status?.unknown && button("Download this copy", downloadCopy, { testid: "signed-out-download" });
+  openSheet("You are signed out", { testid: "signed-out" }, fate, save && h("p", {}, save), controls(""));
 }
 
 /** Follows what has become of the sign-in while the cluster could not tell this tab. */
@@ -186,6 +195,7 @@ export function watchSignIn(nodes: Node[]): void {
   let [told, wasAway] = ["", false];
   // A tab that shows a release has no connection for the cluster to end.
   if (releaseName() !== null) setInterval(askAgain, ASK_AGAIN_MS);
+  on("held", () => fate.isConnected && showFate(fateOfWork()));
   on("status", ({ state, cause, node }) => {
     if (node === null) wasAway ||= state === "offline" || state === "unfed";
     else if (wasAway) {

@@ -51,11 +51,11 @@ export function showStranded(): HTMLDialogElement {
 }
 
 let wasStranded = false;
-/** A node has lacked some of this copy, and none has served it since. */
+/** A node has lacked some of this copy or not known its sign-in, and none has served it since. */
 let isInDoubt = false;
-on("status", ({ state, cause, node }) => {
+on("status", ({ state, cause, node, unknown }) => {
   if (node !== null) [isInDoubt, hasFile] = [false, false];
-  else isInDoubt ||= state === "stranded" || cause.includes("lacks edits");
+  else isInDoubt ||= unknown || state === "stranded" || cause.includes("lacks edits");
   if (state === "stranded" && !wasStranded) {
     hasFile = false;
     showStranded();
@@ -66,6 +66,6 @@ on("status", ({ state, cause, node }) => {
 });
 
 addEventListener("beforeunload", (event) => {
-  const isSafe = hasFile || latest.held || (latest.kept && !wasStranded);
+  const isSafe = hasFile || latest.held || (latest.kept && !wasStranded && !latest.status?.unknown);
   if (isInDoubt && "ready" in latest && !isSafe && !stopped.aborted) event.preventDefault();
 });
