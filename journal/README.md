@@ -54,6 +54,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Leaderless streams, or a consensus log at each site](streams-or-a-log-at-each-site.md)
 - [Three paths between sites](three-paths-between-sites.md)
 - [Two feeds for each copy](two-feeds.md)
+- [Feeds that listen](feeds-that-listen.md)
 - [Packing the feed](packing-the-feed.md)
 - [Packing the lines between sites](packing-the-lines.md)
 - [Across before it shows](across-before-it-shows.md)
