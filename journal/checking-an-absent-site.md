@@ -45,6 +45,34 @@ Now every route that works from values takes the interim's corrections into its 
 **The maker was told too little, as `sure`.** Unseen work comes back in the other sites' batches, so the replay of the absent site's batches missed it. Only the shapes that it named were added, and not those that it pulled along or made.
 A spool does not say which batches release deposits. So such a release now gets every change listed, as not `sure`. Marking those batches would give the exact list.
 
+## Deposits in files, waypoints, creation and an upgrade
+
+Another model, which had written none of these, checked [deposits on disk](deposits-on-disk.md), an interim's waypoints, the first start and what 0.5.0 stored. It found no loss and no wrong answer.
+
+Three clients made `unseen` edits while their site was dead. Each edit made a shape with 12.8 kB of noise and set a counter, and one client's also pulled a tie. At the end a copy at each site had to show every value, with one digest. A planted loss was caught.
+No two clients wrote one attribute, so these runs say nothing of the order between rivals. Each row is one run on three sites of three, unless it says otherwise.
+
+| run | result |
+|---|---|
+| 180 deposits. A file is deleted at each of six servers in turn, and then under a running one | Each noticed, and refilled. Every release named all 180 |
+| A byte of a file changes under two running servers, and one server is replaced | The one that read it started again and refilled. The other had not noticed by the return. All edits showed |
+| About 290 deposits: a rollback, six wiped or damaged disks, a power cut, and six kills at the return | All showed, and the files went |
+| The same with 465 deposits and 200,000 other edits, so that servers refill by patch and copy files, with kills while they do | All showed. See below |
+| Two backups during the absence, with and without `--without`, restored and published | All 180, and none of the dead site's own three edits |
+| 156 deposits, most taken by 0.5.0, while six servers go over to 0.6.0. The site returns as 0.5.0. Two runs | All showed, before and after the level rose |
+| 180 deposits of 0.5.0, and the site is abandoned under 0.6.0 | All 180 took effect |
+| Over 500,000 edits with ties during a cut. A server with a waypoint is killed five times, once after an edit from the cut's start, and then has its waypoint damaged and deleted | Seven exports equalled those of a server that never stopped, and the last equalled the settled layout |
+| Nine first starts, with up to a server of each site killed, emptied or put back to before its first start | Each gave a verdict within 3 s of the last start |
+| Ten creations and restores of a layout, while up to a node of each site is killed, wiped or rolled back | Each could be edited, and gave a verdict |
+| Three branches, a freeze, a thaw, notices, a comment and a backup of 0.5.0, upgraded while about 2,000 edits are saved in another layout. Two runs | Alike before, between and after. A branch published the same in the restored backup |
+
+**One wait.** A damaged waypoint condemns its folder as any damaged file does. With five sites of one server, that server was still not serving after 90 s, since it waited for the absent site.
+
+**One stall, probably of the test's making.** The first script wiped the next server as soon as the last one served. In one of its four runs with patches `sync` then gave no answer in 60 s, and the servers were idle. A patched server serves at once, and took 10 s more to copy its past, while all three of a site were wiped within 7 s.
+That is beyond the covered faults, and [needs a rebase](../docs/replication.md#when-the-past-is-lost). The run's status was not kept, so this cause is not proved. One run that waited for each status's `unfinished` to be empty passed.
+
+These runs left out a full disk, the stragglers' files, and a backlog large enough to be released at a pace.
+
 ## Not reached
 
 The editor, TLS, relays, full disks, a rack that stays dead until it is replaced, containers' limits, an hour's cut, and a full ship.
