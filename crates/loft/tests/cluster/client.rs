@@ -137,10 +137,12 @@ fn bad_lines_are_refused_in_order_and_the_end_of_input_waits_for_the_good_ones()
     assert_eq!(brief, expected);
     assert_eq!(cluster.copy("a").get("A.x"), 0.1);
 
-    // With nothing unsaved, the folder is tied to no cluster.
+    // With nothing unsaved, the folder is tied to no cluster. What it kept of the first goes to a file.
     let other =
         run(&Cluster::start(&ONE_SERVER), &["client", "--site", "a", "--dir", folder.to_str().unwrap()], b"");
-    assert_eq!(events(&other), [json!({"event": "ready", "unsaved": 0})]);
+    let [ready, rescued] = &events(&other)[..] else { panic!("{other:?}") };
+    assert_eq!((ready, &rescued["event"]), (&json!({"event": "ready", "unsaved": 0}), &json!("rescued")));
+    assert!(std::fs::read_to_string(rescued["path"].as_str().unwrap()).unwrap().contains(r#""shape":"A""#));
 }
 
 #[test]

@@ -84,7 +84,8 @@ fn an_import_that_is_refused_or_dies_leaves_nothing_and_the_api_makes_it_once() 
     )
     .unwrap();
     let refusal = failure_of(&mut command(&cluster, "import bad.jsonl"));
-    assert!(refusal.contains("line 20001") && api.get("digest") == empty, "{refusal}");
+    let last_line = format!("line {}", ship.lines().count() + 1);
+    assert!(refusal.contains(&last_line) && api.get("digest") == empty, "{refusal}");
 
     import(&mut cluster, |_| false);
     let is_swept = || api.text("../../metrics", None).1.contains("loft_hidden_shapes 0");
@@ -95,9 +96,10 @@ fn an_import_that_is_refused_or_dies_leaves_nothing_and_the_api_makes_it_once() 
         (status, serde_json::from_str::<Value>(&text).unwrap())
     };
     let (first, second) = (post(), post());
+    let count = ship.lines().filter(|line| line.starts_with(r#"{"shape""#)).count();
     assert_eq!(
         (first.0, &first.1["report"]["shapes"], &first.1["rejected"]),
-        (200, &json!(5000), &json!([]))
+        (200, &json!(count), &json!([]))
     );
     assert_eq!((second.0, &second.1["report"]["shapes"]), (200, &json!(0)));
     eventually("what the dead one sent is swept away", is_swept);
