@@ -20,3 +20,10 @@ scenarios; `past::catching_up` on real processes.
 
 **Rejected.** Waiting for every silent server without exception. A cluster with one old gap in its history could then never
 replace a dead server. So a silent minority that an administrator is removing need not answer.
+
+**Later.** Seed 1224 found a server that came back from a cut, took the rulings that named two releases, and called itself caught up
+until its next look, a tick later. It was whole as of ruling 84, which the steward is told, but the status leaves that number out and
+showed ruling 100. Now the status has a server check its releases for as long as the register names one that is newer than its last
+look. Any change to the register would have been a simpler rule, but would have made every server unwell for a moment at each one.
+Having the simulator wait for wholeness once more also passes the seed, and leaves the false status. The test is
+`a_server_that_hears_of_a_release_…`.

@@ -12,7 +12,7 @@ use crate::dice::Topic;
 use crate::queue::MS;
 use crate::world::{Event, World, note};
 
-const AREA: &str = "releases/";
+const AREA: &str = Register::RELEASES;
 
 /// Each point that a trailing copy has come to, with the name of its state.
 pub type Points = Receiver<(u64, String)>;

@@ -14,7 +14,10 @@ use crate::Notice;
 use crate::clock::Clock;
 use crate::context::Context;
 use crate::fetch::{Goods, Purpose, Search};
+use crate::register::Register;
 use crate::workers::FileTask;
+
+const UNCHECKED: &str = "check its releases and history";
 
 pub(crate) struct Mending {
     kind: FileKind,
@@ -23,6 +26,8 @@ pub(crate) struct Mending {
     found: Option<(Vector, io::Result<Lacks>)>,
     /// When the last look began, and the register's version then.
     looked: Option<(u64, u64)>,
+    /// The register's version at the last look that is known to have ended.
+    checked_version: u64,
     /// Looks that have not ended. One follows the storing of each file.
     looking: usize,
     /// The names that the driver waits for, lacking or not.
@@ -40,6 +45,7 @@ impl Mending {
             search,
             found: None,
             looked: None,
+            checked_version: 0,
             looking: 0,
             sought,
             refusal: None,
@@ -49,7 +55,7 @@ impl Mending {
 
     /// The number of rulings as of which it has all that any server has, or what it has yet to do.
     pub fn whole(&self, cx: &Context) -> Result<u64, String> {
-        let unchecked = || Err("check its releases and history".into());
+        let unchecked = || Err(UNCHECKED.into());
         let (visible, lacks) = match &self.found {
             Some((visible, Ok(lacks))) => (visible, lacks),
             Some((_, Err(error))) => {
@@ -69,6 +75,14 @@ impl Mending {
             (None, []) => format!("copy {}", lacks.words),
             (None, _) => format!("copy {}, which only {} may have", lacks.words, names.join(" or ")),
         })
+    }
+
+    /// What it has yet to do, if a release has been named since its last look.
+    pub fn unchecked(&self, cx: &Context) -> Option<String> {
+        let register = &cx.replica.ledger().rulings.register;
+        let is_stale = register.version() > self.checked_version
+            && register.under(Register::RELEASES).any(|(_, it)| it.version > self.checked_version);
+        is_stale.then(|| UNCHECKED.into())
     }
 
     pub fn seek(&mut self, name: String) {
@@ -127,6 +141,9 @@ impl Mending {
 
     pub fn looked(&mut self, visible: Vector, lacks: io::Result<Lacks>) {
         self.looking -= 1;
+        if let (0, Some((_, version))) = (self.looking, self.looked) {
+            self.checked_version = version;
+        }
         self.found = Some((visible, lacks));
     }
 

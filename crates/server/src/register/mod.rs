@@ -102,6 +102,8 @@ pub struct Register {
 
 impl Register {
     const LEVEL_KEY: &str = "level";
+    /// The keys that name releases begin so.
+    pub const RELEASES: &str = "releases/";
 
     /// The cluster's level, once a server has noted it. A cluster that has skipped a release is at the lowest that this
     /// program speaks.

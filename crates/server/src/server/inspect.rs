@@ -108,7 +108,7 @@ impl Server {
             serving: problem.is_none(),
             problem,
             witness: cx.is_witness,
-            unfinished: self.whole().err(),
+            unfinished: self.unfinished(),
             arbiter: consensus.and(self.known_arbiter()),
             voting: consensus.is_some_and(Consensus::is_voting),
             roster: cx.config.roster.version,

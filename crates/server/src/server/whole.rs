@@ -5,6 +5,7 @@
 
 use super::Server;
 use crate::config::planted;
+use crate::files::FileKind;
 
 impl Server {
     /// The number of rulings as of which it is whole, or what it has yet to do.
@@ -18,5 +19,10 @@ impl Server {
         }
         let mendings = self.files.values().filter(|_| !planted!(cx.config, WholeWithoutFiles));
         mendings.map(|it| it.whole(cx)).try_fold(cx.replica.visible().rulings, |least, it| Ok(least.min(it?)))
+    }
+
+    /// What it has yet to do before it is whole as of the register that it shows.
+    pub(super) fn unfinished(&self) -> Option<String> {
+        self.whole().err().or_else(|| self.files.get(&FileKind::Release)?.unchecked(&self.cx))
     }
 }

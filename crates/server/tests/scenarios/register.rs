@@ -22,6 +22,26 @@ fn of_two_servers_that_create_one_key_exactly_one_does() {
 }
 
 #[test]
+fn a_server_that_hears_of_a_release_is_not_caught_up_until_it_has_the_file() {
+    let mut cluster = Cluster::new(1, 3);
+    let cabinets = [0, 1, 2].map(|at| cluster.give_cabinet(at));
+    cluster.until("all are whole", |it| it.servers().all(|at| it.status(at).unfinished.is_none()));
+    cluster.nodes[2].stalled = Some(loft_server::Lane::Files);
+    cluster.ask(0, create("a/x", "no release"));
+    cluster.until("it has heard", |it| it.server(2).register().unwrap().get("a/x").is_some());
+    assert_eq!(cluster.status(2).unfinished, None);
+
+    cabinets.iter().for_each(|it| it.open().wanted.push("r".into()));
+    cabinets[..2].iter().for_each(|it| _ = it.open().files.insert("r".into(), vec![1]));
+    cluster.ask(0, create("releases/r", "r"));
+    cluster.until("it has heard", |it| it.server(2).register().unwrap().get("releases/r").is_some());
+    assert_eq!(cluster.status(2).unfinished.as_deref(), Some("check its releases and history"));
+    cluster.nodes[2].stalled = None;
+    cluster.until("it is whole", |it| it.status(2).unfinished.is_none());
+    assert!(cabinets[2].open().files.contains_key("r"));
+}
+
+#[test]
 fn a_change_outlives_its_arbiter_and_reaches_an_empty_disk() {
     let mut cluster = Cluster::tuned(3, 3, |config| config.merge_after_batches = 0);
     let arbiter = cluster.arbiter().unwrap();
