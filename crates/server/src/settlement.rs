@@ -26,6 +26,10 @@ use crate::workers::{FileTask, Loan, Need, Progress, TrailingTask};
 const CUT_SILENCES: u64 = 10;
 /// A history that is this many spools behind goes without the next, and copies that part from a peer.
 const MAX_RECORDING: usize = 16;
+/// Each read from another site takes a round trip, however little it brings. After this many, a trailing copy that is
+/// still `FAR_BEHIND_ITEMS` behind one there takes that over.
+const MAX_READS: usize = 512;
+const FAR_BEHIND_ITEMS: u64 = 64;
 
 pub(crate) struct Settlement {
     /// The lane's last word, with `need` moved on past what it has been given since.
@@ -33,6 +37,8 @@ pub(crate) struct Settlement {
     /// Jobs that will each bring a new `Progress`.
     working: usize,
     is_reading: bool,
+    /// The reads from peers since it last had no patch ahead of it, or was lent a trailing copy.
+    reads: usize,
     volumes: Search,
     is_stuck: bool,
     /// Since when it has been stuck with no peer able to help.
@@ -50,6 +56,7 @@ impl Settlement {
             progress,
             working: 0,
             is_reading: false,
+            reads: 0,
             volumes,
             is_stuck: false,
             hopeless_us: None,
@@ -158,6 +165,7 @@ impl Settlement {
 
     pub fn read_there(&mut self, cx: &mut Context, spool: Spool) {
         cx.notice(Notice::ReadForTrailing(spool.count()));
+        self.reads += 1;
         self.give(cx, spool);
     }
 
@@ -169,6 +177,7 @@ impl Settlement {
             } else {
                 loan
             };
+            self.reads = 0;
             self.volumes.start_again();
             self.install(cx, Some(peer), loan);
         }
@@ -189,8 +198,12 @@ impl Settlement {
     }
 
     pub fn poll(&mut self, cx: &mut Context, shelf: &Shelf, supply: &mut Supply) {
-        if self.is_in_cut() && self.hopeless_us.is_none() || self.place().done.covers(cx.replica.merged()) {
+        let is_past_patches = self.place().done.covers(cx.replica.merged());
+        if self.is_in_cut() && self.hopeless_us.is_none() || is_past_patches {
             self.abreast_us = cx.now_us();
+        }
+        if is_past_patches {
+            self.reads = 0;
         }
         if self.working > 0 && !self.progress.past.lacking.is_empty() {
             self.volumes.keep_turn(cx);
@@ -218,7 +231,9 @@ impl Settlement {
                     self.read_here(cx, spool);
                 }
             }
-            if !cx.awaits(Purpose::Trailing) && !self.may_get_volumes() {
+            // Only an idle lane can take over, and reading ahead would keep it busy for a whole cut.
+            let is_pausing = self.working > 0 && self.reads > 0 && self.reads.is_multiple_of(MAX_READS);
+            if !cx.awaits(Purpose::Trailing) && !self.may_get_volumes() && !is_pausing {
                 if is_stuck && self.is_stuck && self.working == 0 {
                     choice = self.skip_reading(cx, &need);
                 }
@@ -299,8 +314,12 @@ impl Settlement {
         {
             Choice::Nobody
         } else {
+            let is_worth_crossing =
+                |done: &Vector| self.reads >= MAX_READS && done.lead_over(after) >= FAR_BEHIND_ITEMS;
             self.fetch(cx, |cx, peer, it| {
-                cx.config.is_near(peer) && !cx.peers[peer].is_hung && is_past(&it.done)
+                (cx.config.is_near(peer) || is_worth_crossing(&it.done))
+                    && !cx.peers[peer].is_hung
+                    && is_past(&it.done)
             })
         }
     }

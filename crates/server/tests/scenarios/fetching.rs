@@ -240,6 +240,17 @@ fn a_server_that_settles_long_after_its_neighbours_takes_over_from_them() {
     assert_crossed_once(&cluster, missed);
 }
 
+#[test]
+fn a_site_that_stays_far_behind_after_hundreds_of_reads_takes_over_from_another() {
+    let (mut cluster, copies, _) = healing(|it| (it.merge_after_batches, it.window_bytes) = (1_000, 2_000));
+    cluster.run(45 * SECOND);
+    cluster.until("it takes over", |it| {
+        (6..9).any(|at| it.noticed(at, |it| matches!(it, Notice::FetchedTrailing(0..6))))
+    });
+    cluster.assert_agreed(&copies);
+    cluster.until("all have their past", |it| it.servers().all(|at| it.status(at).unfinished.is_none()));
+}
+
 /// Nine servers that all want five releases, of an import's size together. Only the last has them.
 fn releasing() -> (Cluster, Vec<Shared>) {
     let mut cluster = thin(3, 3, |_| {});
