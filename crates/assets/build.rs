@@ -97,7 +97,7 @@ fn build_wasm(root: &Path, shared: &Path) -> Result<PathBuf> {
 }
 
 fn bundle(web: &Path, shared: &Path, bindings: &Path, site: &Path) -> Result<()> {
-    for input in ["src", "public", "package-lock.json", "../crates/editor/look"] {
+    for input in ["src", "public", "package-lock.json", "../crates/drawing/look"] {
         println!("cargo::rerun-if-changed={}", web.join(input).display());
     }
     let (packages, installed) = (fs::read(web.join("package-lock.json"))?, shared.join("installed.json"));

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import table from "../../crates/editor/look/colours.json";
+import table from "../../crates/drawing/look/colours.json";
 import { COLOURS } from "../src/model/colours";
 
 const LEAST_DEGREES = 40;

@@ -1,6 +1,6 @@
 /** Freezing a block, being stopped by it, mending it and thawing it. */
 
-import colours from "../../crates/editor/look/colours.json";
+import colours from "../../crates/drawing/look/colours.json";
 import { box, scenario, tie } from "./harness/scenario";
 import { becomes } from "./harness/wait";
 

@@ -7,8 +7,8 @@ use loft_layout::{
 };
 use loft_piping::LayoutPiping;
 
-use crate::explain::{Problem, describe, eq_showing, noun};
-use crate::figure::{SYSTEM, axis_of, number, term};
+use crate::explain::{Problem, describe, eq_showing};
+use crate::figure::{SYSTEM, axis_of, noun, number, term};
 use crate::gesture::{offset_of, unwatching};
 use crate::history::{definition_of, in_deleting_order};
 use crate::length::{parse_equation, parse_length};

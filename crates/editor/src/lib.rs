@@ -19,21 +19,18 @@
 
 mod bulk;
 mod call;
+mod camera;
 mod clipboard;
 mod commands;
 mod comments;
 mod explain;
 mod facing;
-mod figure;
 mod filter;
 mod freezes;
-mod geometry;
 mod gesture;
 mod heights;
 mod history;
 mod host;
-pub mod length;
-pub mod look;
 mod measure;
 mod named;
 mod names;
@@ -41,8 +38,6 @@ mod order;
 mod panel;
 mod pins;
 mod plans;
-pub mod pose;
-pub mod print;
 mod recipes;
 mod relations;
 mod repeat;
@@ -58,17 +53,17 @@ mod standards;
 mod survivors;
 mod ties;
 mod turn;
-pub mod typed;
 
 use std::borrow::Cow;
 
+use loft_drawing::{figure, geometry, length, pose, print, typed};
 use loft_layout::{Id, Refusal, Request, Role, Sight, Writer};
 
 use self::history::Step;
 use self::relations::spelled_out;
 
 pub use call::Call;
-pub use geometry::Camera;
+pub use camera::Camera;
 pub use host::{Host, Solo};
 pub use repeat::{Copies, Repeat, Repeated};
 pub use scene::{Palette, Patch, Picture, Surface};

@@ -4,7 +4,7 @@
 //! has used must never change: add another to [`FacingRule`].
 
 use loft_authoring::Authoring;
-use loft_editor::pose::{FACING, Pose};
+use loft_drawing::pose::{FACING, Pose};
 use loft_layout::raw::PIPE_KIND;
 use loft_layout::{Layout, Request, ShapeView, Value, Writer, attribute_name};
 use loft_piping::{MOUNTS, ShapePiping};

@@ -1,6 +1,6 @@
 //! Counting what an import's requests make.
 
-use loft_editor::look::has_symbol;
+use loft_drawing::look::has_symbol;
 use loft_formats::{FormatError, Lack, Meanings};
 use loft_layout::{Field, Layout, Reading, Request, Size, Value, shown_values};
 use loft_piping::spec::ROW_KIND;

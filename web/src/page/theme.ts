@@ -1,6 +1,6 @@
 /** Light and dark. One table holds every colour, for the panels, the canvas and exports. */
 
-import colours from "../../../crates/editor/look/colours.json";
+import colours from "../../../crates/drawing/look/colours.json";
 import { THEME_COLOURS, type Theme } from "../model/messages";
 
 const KEY = "loft/theme";

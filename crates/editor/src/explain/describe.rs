@@ -10,7 +10,7 @@ use loft_layout::{
 use loft_piping::CheckPiping;
 use serde::Serialize;
 
-use crate::figure::axis_of;
+use crate::figure::{axis_of, noun};
 use crate::geometry::Axis;
 use crate::relations::last_length;
 
@@ -264,25 +264,5 @@ fn pair_title(form: &NormalForm) -> (Family, String) {
                 axis.pick(["right of", "left of"], ["below", "above"])[usize::from(is_backwards(form))];
             (Family::Gap, format!("{a} is {place} {b}"))
         }
-    }
-}
-
-/// What a field is called in a sentence.
-pub fn noun(field: &str) -> &str {
-    match field {
-        "x" | "left" => "left edge",
-        "y" | "top" => "top edge",
-        "right" => "right edge",
-        "bottom" => "bottom edge",
-        "cx" => "centre",
-        "cy" => "middle",
-        "w" => "width",
-        "h" => "height",
-        "x1" => "start x",
-        "y1" => "start y",
-        "x2" => "end x",
-        "y2" => "end y",
-        "part" => "part number",
-        other => other,
     }
 }

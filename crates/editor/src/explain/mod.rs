@@ -8,7 +8,7 @@ mod trace;
 mod why;
 mod wrong;
 
-pub use self::describe::{Described, describe, describe_relation, eq_showing, noun};
+pub use self::describe::{Described, describe, describe_relation, eq_showing};
 pub use self::links::Overlay;
 pub use self::problem::{Problem, Trouble};
 pub use self::survey::{Survey, Tally};

@@ -8,8 +8,8 @@ use loft_layout::{
 use rustc_hash::FxHashSet;
 use serde::Serialize;
 
-use super::describe::{Family, describe, noun};
-use crate::figure::Figure;
+use super::describe::{Family, describe};
+use crate::figure::{Figure, noun};
 use crate::geometry::Rect;
 use crate::named::Named;
 use crate::relations::{ONLY_WATCHED, reason_of};

@@ -3,9 +3,10 @@
 use loft_layout::Layout;
 use serde::Serialize;
 
+use crate::Camera;
 use crate::Editor;
 use crate::figure::{Symbol, figures};
-use crate::geometry::{AXES, Axis, Camera, Point, Rect, SIDES, Side};
+use crate::geometry::{AXES, Axis, Point, Rect, SIDES, Side};
 
 const SNAP_PX: f64 = 5.0;
 /// Only shapes this near are snapped to, or in a busy view every position would be one.

@@ -2,8 +2,8 @@
 
 use super::raster::Raster;
 use super::stroke::Grid;
+use crate::Camera;
 use crate::Editor;
-use crate::geometry::Camera;
 
 /// A slice paints this many chunks, which takes about a tenth of a millisecond.
 const SLICE_CHUNKS: usize = 96;

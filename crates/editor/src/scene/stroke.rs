@@ -2,8 +2,9 @@
 
 use super::cells::{Cell, Cells, places};
 use super::tracks::Positions;
+use crate::Camera;
 use crate::figure::Symbol;
-use crate::geometry::{Camera, MM, Rect};
+use crate::geometry::{MM, Rect};
 
 const MOST_PIXELS_A_SIDE: f64 = 4096.0;
 /// Lengths on a raster are in these parts of a pixel.

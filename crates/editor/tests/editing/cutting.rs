@@ -1,6 +1,6 @@
 //! Crowded piping is made and changed by gestures. Then a problem is listed, or the cut list is what a ruler would give.
 
-use loft_editor::pose::Pose;
+use loft_drawing::pose::Pose;
 use loft_piping::{Fittings, LayoutPiping, ShapePiping};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};

@@ -30,7 +30,7 @@ impl Desk {
     }
 
     fn is_upright(&self, shape: &str) -> bool {
-        loft_editor::pose::Pose::of_shape(self.host.layout.shape(shape).unwrap()).is_upright()
+        loft_drawing::pose::Pose::of_shape(self.host.layout.shape(shape).unwrap()).is_upright()
     }
 
     fn remove_where(&mut self, is_wanted: impl Fn(&str) -> bool) {

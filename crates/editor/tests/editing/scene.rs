@@ -199,7 +199,7 @@ fn the_label_of_a_fitting_is_clear_of_its_pipe() {
     let label_of = |kind: &str, w: i64, h: i64| {
         let line = json!({"shape": "V", "kind": kind, "w": w, "h": h, "label": "SW-101"}).to_string();
         let desk = Desk::new(&[&line]);
-        let centre = loft_editor::print::prints(&desk.host.layout).next().unwrap().label()[0].centre;
+        let centre = loft_drawing::print::prints(&desk.host.layout).next().unwrap().label()[0].centre;
         (centre[0] > w as f64, centre[1] > h as f64)
     };
     let (beside, under) = ((true, false), (false, true));

@@ -1,6 +1,6 @@
 //! A seat is one distance along a pipe, which no turn, mirror or slope rewrites.
 
-use loft_editor::pose::Pose;
+use loft_drawing::pose::Pose;
 use serde_json::json;
 
 use crate::desk::Desk;

@@ -5,7 +5,7 @@
 use std::cell::RefCell;
 
 use loft_authoring::Authoring;
-use loft_editor::print::prints;
+use loft_drawing::print::prints;
 use loft_formats::{FormatError, Meanings, read_layout};
 use loft_layout::{
     Layout, MAX_LENGTH, MAX_NAME_BYTES, Request, Value, Writer, attribute_name, format_mm, rename_shapes,

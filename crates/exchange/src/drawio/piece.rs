@@ -1,8 +1,8 @@
 //! One shape of a sketch. It takes only values that a layout accepts.
 
-use loft_editor::length::read_length;
-use loft_editor::print::LABEL_SHIFTS;
-use loft_editor::typed::Typed;
+use loft_drawing::length::read_length;
+use loft_drawing::print::LABEL_SHIFTS;
+use loft_drawing::typed::Typed;
 use loft_formats::{FormatError, Meanings, Object};
 use loft_layout::{Field, Layout, MAX_NAME_BYTES, MAX_TEXT_BYTES, Value};
 use loft_piping::{DECLARATIONS, MOUNTS};

@@ -4,9 +4,9 @@
 
 use std::ops::Range;
 
-use loft_editor::length::read_length;
-use loft_editor::look::symbol_of;
-use loft_editor::print::{FONT, LABEL_AT, LABEL_SHIFTS};
+use loft_drawing::length::read_length;
+use loft_drawing::look::symbol_of;
+use loft_drawing::print::{FONT, LABEL_AT, LABEL_SHIFTS};
 use loft_formats::FormatError;
 use loft_layout::{MAX_LENGTH, MAX_NAME_BYTES, MAX_TEXT_BYTES, Value};
 

@@ -1,7 +1,7 @@
 //! How a symbol stands: which way it faces, what type of valve it is, and whether other shapes are in it.
 
-use loft_editor::pose::{FACING, FACINGS, MIRRORED, Pose, VALVE_TYPE, VALVE_TYPES};
-use loft_editor::print::ENCLOSES;
+use loft_drawing::pose::{FACING, FACINGS, MIRRORED, Pose, VALVE_TYPE, VALVE_TYPES};
+use loft_drawing::print::ENCLOSES;
 use rstar::RTree;
 use rstar::primitives::{GeomWithData, Rectangle};
 

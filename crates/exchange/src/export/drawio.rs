@@ -8,7 +8,7 @@
 use std::borrow::Cow;
 use std::io::{self, Write};
 
-use loft_editor::print::{FONT, LABEL_AT, LABEL_SHIFTS, Print};
+use loft_drawing::print::{FONT, LABEL_AT, LABEL_SHIFTS, Print};
 use loft_formats::{ObjectWriter, take_counted};
 use loft_layout::{Field, Value, format_mm};
 

@@ -6,7 +6,7 @@
 use std::f64::consts::{SQRT_2, TAU};
 use std::io::{self, Write};
 
-use loft_editor::print::{LabelLine, Print};
+use loft_drawing::print::{LabelLine, Print};
 use rustc_hash::FxHashSet;
 
 use super::dxf_frame::{APPLICATION, CHAIN_LINE, Frame};

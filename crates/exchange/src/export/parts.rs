@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::io::{self, Write};
 
-use loft_editor::print::Print;
+use loft_drawing::print::Print;
 use loft_layout::{Field, Value, WrittenBy, format_mm};
 use loft_piping::{Run, ShapePiping};
 use rustc_hash::FxHashMap;

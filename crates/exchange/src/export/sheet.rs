@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 
-use loft_editor::print::{Print, prints};
+use loft_drawing::print::{Print, prints};
 use loft_formats::{check_line, constraint_line};
 use loft_layout::{ConstraintView, Crew, Layout, ShapeView};
 use loft_query::{Matcher, Query};
@@ -166,7 +166,7 @@ impl Colour {
 
     /// One of the editor's colours, in its light theme.
     pub fn named(name: &str) -> Colour {
-        Colour(loft_editor::look::light_colour(name).expect("exports name only colours of the table"))
+        Colour(loft_drawing::look::light_colour(name).expect("exports name only colours of the table"))
     }
 
     /// A little of it on white.

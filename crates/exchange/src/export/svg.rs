@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 
-use loft_editor::print::Print;
+use loft_drawing::print::Print;
 
 use super::sheet::{CHAIN, CHAIN_OPACITY, Colour, Layer, PIPE_WIDTH, Sheet, mm, write_each};
 use super::symbols::{Form, Stroke, strokes};

@@ -2,8 +2,8 @@
 
 use std::sync::LazyLock;
 
-use loft_editor::pose::VALVE_TYPES;
-use loft_editor::print::Print;
+use loft_drawing::pose::VALVE_TYPES;
+use loft_drawing::print::Print;
 use rustc_hash::FxHashMap;
 use serde::Deserialize;
 
@@ -74,7 +74,7 @@ impl Stroke {
 /// The strokes of any shape but a pipe or a frame, which are lines.
 pub fn strokes(print: &Print) -> impl Iterator<Item = Stroke> {
     static SYMBOLS: LazyLock<FxHashMap<&str, Vec<Part>>> =
-        LazyLock::new(|| serde_json::from_str(loft_editor::look::SYMBOLS).expect("the table is sound"));
+        LazyLock::new(|| serde_json::from_str(loft_drawing::look::SYMBOLS).expect("the table is sound"));
     let area = Area::between(print.ends());
     let (corner, size) = (area.min.map(mm), area.size().map(mm));
     let pose = print.pose();

@@ -1,6 +1,6 @@
 //! Reading a list's lengths, whose decimal mark only the whole list shows.
 
-use loft_editor::length::{Unread, read_length};
+use loft_drawing::length::{Unread, read_length};
 use loft_formats::FormatError;
 
 use crate::report::shown;

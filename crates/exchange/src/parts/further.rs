@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use loft_editor::typed::Typed;
+use loft_drawing::typed::Typed;
 use loft_formats::FormatError;
 use loft_layout::{Layout, Value, format_mm};
 use rustc_hash::FxHashMap;

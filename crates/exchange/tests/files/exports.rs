@@ -202,7 +202,7 @@ fn a_long_label_is_folded_within_its_shape_and_loses_no_word() {
     for (kind, label) in [("box", label.into()), ("text", label.into()), ("box", format!("T-1\\n{label}"))] {
         let shape = format!(r#"{{"shape":"A","kind":"{kind}","w":600,"h":400,"label":"{label}"}}"#);
         let (layout, _) = open("a.jsonl", shape);
-        let lines = loft_editor::print::prints(&layout).next().unwrap().label();
+        let lines = loft_drawing::print::prints(&layout).next().unwrap().label();
         for line in &lines {
             let width = line.text.chars().count() as f64 * line.font * 0.5;
             assert!(line.font > 35.0 && width <= 600.0 && (0.0..400.0).contains(&line.centre[1]), "{kind}");

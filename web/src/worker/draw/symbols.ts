@@ -1,6 +1,6 @@
 /** How each kind of shape looks. */
 
-import symbols from "../../../../crates/editor/look/symbols.json";
+import symbols from "../../../../crates/drawing/look/symbols.json";
 import { KINDS, type Kind } from "../../model/calls";
 import type { Theme } from "../../model/messages";
 import type { Context } from "../stage";

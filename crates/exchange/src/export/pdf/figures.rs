@@ -1,7 +1,7 @@
 //! Shapes, their labels, and the dimensions of pipes.
 
 use krilla::paint::{LineCap, Stroke, StrokeDash};
-use loft_editor::print::Print;
+use loft_drawing::print::Print;
 use loft_layout::{ShapeView, format_mm};
 use loft_piping::ShapePiping;
 use loft_piping::spec::spec_of;

@@ -15,7 +15,7 @@ use krilla::geom::Transform;
 use krilla::graphic::Graphic;
 use krilla::metadata::Metadata;
 use krilla::page::PageSettings;
-use loft_editor::print::Print;
+use loft_drawing::print::Print;
 use loft_piping::spec::spec_of;
 use loft_query::Query;
 use rstar::RTree;

@@ -1,4 +1,4 @@
-//! Points, rectangles and the camera. Lengths are micrometres here, and millimetres in JSON.
+//! Points and rectangles. Lengths are micrometres here, and millimetres in JSON.
 
 use std::ops::{Add, Index, IndexMut, Sub};
 
@@ -8,21 +8,27 @@ use serde::{Deserialize, Serialize};
 /// Micrometres in a millimetre.
 pub const MM: i64 = 1000;
 
+/// A direction in the plan.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[cfg_attr(test, derive(ts_rs::TS))]
+#[cfg_attr(feature = "typescript", derive(ts_rs::TS))]
 #[serde(rename_all = "lowercase")]
 pub enum Axis {
+    /// To the right.
     X,
+    /// Down.
     Y,
 }
 
+/// Both, in the order of coordinates.
 pub const AXES: [Axis; 2] = [Axis::X, Axis::Y];
 
 impl Axis {
+    /// The one across it.
     pub fn other(self) -> Self {
         self.pick(Self::Y, Self::X)
     }
 
+    /// The one of two things that is for this axis.
     pub fn pick<T>(self, x: T, y: T) -> T {
         if self == Self::X { x } else { y }
     }
@@ -30,18 +36,23 @@ impl Axis {
 
 /// A place along one axis of a shape.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[cfg_attr(test, derive(ts_rs::TS))]
+#[cfg_attr(feature = "typescript", derive(ts_rs::TS))]
 #[serde(rename_all = "lowercase")]
 pub enum Side {
+    /// The left or the top.
     Low,
+    /// Half way.
     Middle,
+    /// The right or the bottom.
     High,
 }
 
+/// All three, in order.
 pub const SIDES: [Side; 3] = [Side::Low, Side::Middle, Side::High];
 
+/// A place, or a step from one to another.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[cfg_attr(test, derive(ts_rs::TS))]
+#[cfg_attr(feature = "typescript", derive(ts_rs::TS))]
 #[serde(from = "[f64; 2]", into = "[f64; 2]")]
 pub struct Point(pub [i64; 2]);
 
@@ -58,6 +69,7 @@ impl From<Point> for [f64; 2] {
 }
 
 impl Point {
+    /// From its coordinate on each axis.
     #[inline]
     pub fn from_fn(coordinate: impl FnMut(Axis) -> i64) -> Self {
         Self(AXES.map(coordinate))
@@ -69,6 +81,7 @@ impl Point {
         self
     }
 
+    /// In a straight line.
     pub fn distance(self, other: Self) -> i64 {
         let [dx, dy] = (self - other).0;
         (dx as f64).hypot(dy as f64) as i64
@@ -115,13 +128,16 @@ impl Sub for Point {
 
 /// A rectangle with `min` nowhere above `max`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
-#[cfg_attr(test, derive(ts_rs::TS))]
+#[cfg_attr(feature = "typescript", derive(ts_rs::TS))]
 pub struct Rect {
+    /// The top left corner.
     pub min: Point,
+    /// The bottom right corner.
     pub max: Point,
 }
 
 impl Rect {
+    /// From two opposite corners.
     #[inline]
     pub fn between(a: Point, b: Point) -> Self {
         Self {
@@ -130,19 +146,23 @@ impl Rect {
         }
     }
 
+    /// The square that reaches so far from a point.
     pub fn around(point: Point, margin: i64) -> Self {
         Self { min: point, max: point }.grown(margin)
     }
 
+    /// With a margin on every side.
     #[inline]
     pub fn grown(self, margin: i64) -> Self {
         Self { min: self.min - Point([margin; 2]), max: self.max + Point([margin; 2]) }
     }
 
+    /// Moved by a step.
     pub fn shifted(self, by: Point) -> Self {
         Self { min: self.min + by, max: self.max + by }
     }
 
+    /// The least that holds both.
     #[inline]
     pub fn union(self, other: Self) -> Self {
         Self {
@@ -151,6 +171,7 @@ impl Rect {
         }
     }
 
+    /// Its width and height.
     #[inline]
     pub fn size(self) -> Point {
         self.max - self.min
@@ -165,10 +186,12 @@ impl Rect {
         }
     }
 
+    /// Its middle on both axes.
     pub fn centre(self) -> Point {
         Point::from_fn(|axis| self.at(axis, Side::Middle))
     }
 
+    /// Whether another touches it or reaches inside it.
     #[inline]
     pub fn meets(self, other: Self) -> bool {
         AXES.iter().all(|&axis| self.min[axis] <= other.max[axis] && other.min[axis] <= self.max[axis])
@@ -179,6 +202,7 @@ impl Rect {
         AXES.iter().all(|&axis| self.min[axis] < other.max[axis] && other.min[axis] < self.max[axis])
     }
 
+    /// Whether no part of another is outside it.
     #[inline]
     pub fn contains(self, other: Self) -> bool {
         self.union(other) == self
@@ -187,59 +211,5 @@ impl Rect {
     /// Its nearest point to another.
     pub fn nearest(self, point: Point) -> Point {
         Point::from_fn(|axis| point[axis].clamp(self.min[axis], self.max[axis]))
-    }
-}
-
-/// What is in view: a window of pixels on the layout.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Camera {
-    /// The window's left edge, in millimetres.
-    pub x: f64,
-    /// Its top edge, in millimetres.
-    pub y: f64,
-    /// Pixels to a millimetre.
-    pub scale: f64,
-    /// Its width in pixels.
-    pub width: f64,
-    /// Its height in pixels.
-    pub height: f64,
-}
-
-impl Default for Camera {
-    fn default() -> Self {
-        Self { x: 0.0, y: 0.0, scale: 1.0, width: 1000.0, height: 1000.0 }
-    }
-}
-
-impl Camera {
-    /// How many micrometres so many pixels cover.
-    pub(crate) fn length(&self, pixels: f64) -> i64 {
-        (pixels / self.scale * MM as f64).min(MAX_LENGTH as f64) as i64
-    }
-
-    pub(crate) fn pixels(&self, length: i64) -> f64 {
-        length as f64 * self.scale / MM as f64
-    }
-
-    pub(crate) fn screen(&self, point: Point) -> [f64; 2] {
-        let [x, y] = point.into();
-        [(x - self.x) * self.scale, (y - self.y) * self.scale]
-    }
-
-    pub(crate) fn view(&self) -> Rect {
-        let far = [self.x + self.width / self.scale, self.y + self.height / self.scale];
-        Rect::between([self.x, self.y].into(), far.into())
-    }
-
-    /// The largest round length that is no more than two pixels.
-    pub(crate) fn step(&self) -> i64 {
-        let round = (0..12).flat_map(|power| [1, 5].map(|digit| digit * 10i64.pow(power)));
-        round.take_while(|&step| step <= self.length(2.0)).last().unwrap_or(1)
-    }
-
-    /// A length, to the nearest step.
-    pub(crate) fn round(&self, length: i64) -> i64 {
-        let step = self.step();
-        (length + step / 2).div_euclid(step) * step
     }
 }

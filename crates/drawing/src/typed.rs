@@ -6,8 +6,7 @@
 use loft_layout::{Field, Layout, ShapeView, Value, format_mm, name_key, tidied};
 use loft_piping::{AGAINST, DECLARATIONS, FACING, MOUNTS, RANKS, SEAT, TURNED_ROUND, VALVE_TYPE};
 
-use crate::explain::noun;
-use crate::figure::SYSTEM;
+use crate::figure::{SYSTEM, noun};
 use crate::length::{Unread, parse_length, read_length};
 use crate::pose::MIRRORED;
 use crate::print::{ENCLOSES, FONT, LABEL_AT, LABEL_SHIFTS};
@@ -41,7 +40,7 @@ impl Typed {
     }
 
     /// The same in a form, which shows `x` as X and `system` as System.
-    pub(crate) fn in_form(layout: &Layout, typed: &str) -> Self {
+    pub fn in_form(layout: &Layout, typed: &str) -> Self {
         let lower = name_key(typed);
         Self::named(layout, if is_own_text(&lower).is_some() { &lower } else { typed })
     }
@@ -85,7 +84,7 @@ impl Typed {
     }
 
     /// The same in a form, which says what is wrong. Emptying a further attribute takes it away.
-    pub(crate) fn value_in_form(&self, shape: Option<ShapeView>, text: &str) -> Result<Value, String> {
+    pub fn value_in_form(&self, shape: Option<ShapeView>, text: &str) -> Result<Value, String> {
         let (length, fixed) = (parse_length(text), self.fixed_as_text(shape));
         let attribute = shape.and_then(|shape| shape.attribute(&self.name));
         let is_own = is_own_text(&self.name).is_some();

@@ -30,17 +30,17 @@ fn plain_number(text: &str, usual: char) -> Result<String, Unread> {
 }
 
 /// Reads a length that is typed into the editor.
-pub(crate) fn parse_length(typed: &str) -> Result<i64, String> {
+pub fn parse_length(typed: &str) -> Result<i64, String> {
     read_length(typed, '.').map_err(|unread| advice(typed, unread))
 }
 
 /// Reads an equation that is typed into the editor, whose lengths may be typed as anywhere else in it.
-pub(crate) fn parse_equation(typed: &str) -> Result<String, String> {
+pub fn parse_equation(typed: &str) -> Result<String, String> {
     plain_equation(typed.trim(), parse_number)
 }
 
 /// A number that is typed into the editor, as digits with a decimal point, unrounded.
-pub(crate) fn parse_number(typed: &str) -> Result<String, String> {
+pub fn parse_number(typed: &str) -> Result<String, String> {
     plain_number(typed, '.').map_err(|unread| advice(typed, unread))
 }
 

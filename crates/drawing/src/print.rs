@@ -44,7 +44,8 @@ const FIRST_WIDE: char = '\u{2e80}';
 pub struct Print<'a> {
     /// The shape.
     pub shape: ShapeView<'a>,
-    pub(crate) figure: Figure,
+    /// Its place and symbol.
+    pub figure: Figure,
 }
 
 /// One line of a label. Lengths are millimetres.
@@ -140,7 +141,7 @@ impl<'a> Print<'a> {
     }
 
     /// As much of that as a screen shows.
-    pub(crate) fn shown_label(&self) -> Vec<LabelLine<'a>> {
+    pub fn shown_label(&self) -> Vec<LabelLine<'a>> {
         let whole = self.label_text();
         let shown = &whole[..whole.floor_char_boundary(MOST_SHOWN_BYTES)];
         let mut lines = self.lines(shown);

@@ -68,7 +68,8 @@ impl Pose {
         }
     }
 
-    pub(crate) fn is_straight(self, symbol: Symbol) -> bool {
+    /// Whether it is a fitting that a pipe goes straight through.
+    pub fn is_straight(self, symbol: Symbol) -> bool {
         matches!(symbol, Symbol::Valve | Symbol::Flange) && !BENT_VALVES.contains(&VALVE_TYPES[self.variant])
     }
 
@@ -84,7 +85,7 @@ impl Pose {
     }
 
     /// The way of the flow, which is across a flange.
-    pub(crate) fn facing(self, symbol: Symbol) -> &'static str {
+    pub fn facing(self, symbol: Symbol) -> &'static str {
         FACINGS[self.quarters ^ usize::from(symbol == Symbol::Flange)]
     }
 
@@ -101,7 +102,7 @@ impl Pose {
     }
 
     /// As one number, for the canvas: two bits of quarters, one for the mirror, and then the variant.
-    pub(crate) fn code(self) -> f64 {
+    pub fn code(self) -> f64 {
         (self.quarters + 4 * usize::from(self.mirrored) + 8 * self.variant) as f64
     }
 }

@@ -1,4 +1,4 @@
-//! A shape as the editor sees it: a symbol, a colour and two corners.
+//! A shape as it is seen: a symbol, a colour and two corners.
 
 use loft_layout::{Layout, MAX_LENGTH, Outline, ShapeView, attribute_name};
 use serde::{Deserialize, Serialize};
@@ -12,8 +12,9 @@ pub const NEW_TEXT: &str = "Text";
 
 /// The symbols, in the order that they are drawn. A kind that is not here is drawn as a box.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[cfg_attr(test, derive(ts_rs::TS), ts(rename = "Kind"))]
+#[cfg_attr(feature = "typescript", derive(ts_rs::TS), ts(rename = "Kind"))]
 #[serde(rename_all = "lowercase")]
+#[expect(missing_docs, reason = "each is named for its kind")]
 pub enum Symbol {
     Frame,
     Box,
@@ -29,6 +30,7 @@ pub enum Symbol {
 }
 
 impl Symbol {
+    /// The symbol that a kind is drawn with.
     pub fn of(kind: &str) -> Self {
         match kind {
             "pipe" => Self::Pipe,
@@ -68,6 +70,7 @@ impl Symbol {
         matches!(self, Self::Valve | Self::Flange | Self::Tee)
     }
 
+    /// Whether it is drawn as a line from end to end.
     pub fn is_line(self) -> bool {
         matches!(self, Self::Pipe | Self::Frame)
     }
@@ -88,16 +91,20 @@ fn colour(system: &str) -> u8 {
     }
 }
 
+/// All that drawing and gestures need of a shape's place and look.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[cfg_attr(test, derive(ts_rs::TS))]
+#[cfg_attr(feature = "typescript", derive(ts_rs::TS))]
 pub struct Figure {
+    /// What it is drawn as.
     pub symbol: Symbol,
+    /// One of the [`COLOURS`].
     #[serde(skip)]
     pub colour: u8,
     /// A pipe's start, or the corner at `x` and `y`.
     pub from: Point,
     /// A pipe's end, or the opposite corner.
     pub to: Point,
+    /// Never less than zero.
     #[serde(skip)]
     pub bore: i64,
     /// One of its numbers is an error, and has been taken as 0.
@@ -128,6 +135,7 @@ pub fn figures(layout: &Layout) -> impl Fn(u32) -> Option<Figure> + '_ {
 }
 
 impl Figure {
+    /// A shape's figure.
     pub fn of(layout: &Layout, shape: ShapeView) -> Self {
         layout.outlines(SYSTEM)(shape.slot()).expect("a view is of a live shape").into()
     }
@@ -137,10 +145,12 @@ impl Figure {
         Self { symbol: Symbol::Pipe, colour: 0, from, to, bore: 0, broken: false }
     }
 
+    /// From end to end.
     pub fn line(&self) -> loft_piping::Line {
         loft_piping::Line([self.from.0, self.to.0])
     }
 
+    /// The rectangle between its corners or ends.
     pub fn bounds(&self) -> Rect {
         Rect::between(self.from, self.to)
     }
@@ -156,6 +166,7 @@ impl Figure {
         (self.to - self.from).major_axis()
     }
 
+    /// Whether it is a pipe that is neither level nor upright.
     pub fn is_slanted(&self) -> bool {
         self.symbol == Symbol::Pipe && self.heading().is_none()
     }
@@ -232,5 +243,25 @@ pub fn number(shape: ShapeView, field: &str) -> i64 {
     match shape.value(field) {
         Some(loft_layout::Value::Number(number)) => number,
         _ => 0,
+    }
+}
+
+/// What a field is called in a sentence.
+pub fn noun(field: &str) -> &str {
+    match field {
+        "x" | "left" => "left edge",
+        "y" | "top" => "top edge",
+        "right" => "right edge",
+        "bottom" => "bottom edge",
+        "cx" => "centre",
+        "cy" => "middle",
+        "w" => "width",
+        "h" => "height",
+        "x1" => "start x",
+        "y1" => "start y",
+        "x2" => "end x",
+        "y2" => "end y",
+        "part" => "part number",
+        other => other,
     }
 }
