@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use loft_node::NodeStatus;
+use loft_status::NodeStatus;
 use tokio::time::{Instant, timeout_at};
 
 pub const PROBE_TIMEOUT: Duration = Duration::from_secs(5);

@@ -6,7 +6,7 @@ use loft_cluster::{ClusterFile, Machine, Node, Role};
 use loft_directory::Change;
 use loft_link::reqwest::{RequestBuilder, Response};
 use loft_link::{Connector, Endpoint};
-use loft_node::ListedLayouts;
+use loft_status::ListedLayouts;
 
 /// A long request cannot tell a frozen machine from a busy one, so a short one finds whom to ask first.
 pub async fn call(cluster: &ClusterFile, request: impl Fn(Endpoint) -> RequestBuilder) -> Result<Response> {

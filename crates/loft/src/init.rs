@@ -55,7 +55,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 /// The command that starts a node on its machine.
 pub fn start_command(cluster: &ClusterFile, path: &Path, node: &Node) -> Result<String> {
-    let (name, port) = (&node.name, loft_node::port_of(&node.address)?);
+    let (name, port) = (&node.name, loft_sockets::listening::port_of(&node.address)?);
     let dir = if node.role == Role::Server {
         format!(" --dir {}", path.with_file_name(name).display())
     } else {
@@ -105,6 +105,6 @@ pub fn parse_name(name: &str) -> Result<String> {
 
 pub fn parse_server(text: &str) -> Result<(String, String)> {
     let (site, address) = text.split_once('=').context("expected SITE=HOST:PORT")?;
-    loft_node::port_of(address)?;
+    loft_sockets::listening::port_of(address)?;
     Ok((parse_name(site)?, address.into()))
 }

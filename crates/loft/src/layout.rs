@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use loft_client::ask_any;
 use loft_cluster::ClusterFile;
 use loft_directory::{Change, Source};
-use loft_node::ListedLayouts;
+use loft_status::ListedLayouts;
 
 use crate::directory::{call, change};
 use crate::init::parse_name;

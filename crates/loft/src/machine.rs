@@ -10,7 +10,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use loft_cluster::ClusterFile;
 use loft_directory::{Change, Duty};
-use loft_node::{Joining, ListedMachine, ListedMachines};
+use loft_machine::Joining;
+use loft_node::{ListedMachine, ListedMachines};
 
 use crate::directory::{call, change};
 use crate::init::{parse_name, parse_server};
@@ -125,7 +126,7 @@ fn join(
     service.bind_fate();
     let machine = service.machine(cluster, path, loft_roster::Node { name, site, address }, dir);
     let joining = Joining { machine, rack, listen: service.listen, create: service.new, is_leaving: false };
-    let ending = loft_node::run_machine(joining)?;
+    let ending = loft_machine::run_machine(joining)?;
     crate::serve::end(&service, ending)
 }
 

@@ -8,7 +8,7 @@ use loft_cluster::{ClusterFile, Node, Role};
 use loft_exchange::Caveat;
 use loft_link::reqwest::{RequestBuilder, Response};
 use loft_link::{Connector, Endpoint};
-use loft_node::NodeStatus;
+use loft_status::NodeStatus;
 use serde_json::Value;
 
 use crate::choosing::{self, PROBE_TIMEOUT};

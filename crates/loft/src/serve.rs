@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use loft_cluster::ClusterFile;
-use loft_node::{Bookmark, Certificates, Ending, Joining, MachineOptions, REMOVED, Waking};
+use loft_machine::{Joining, MachineOptions};
+use loft_node::{Bookmark, Ending, REMOVED, Waking};
+use loft_sockets::tls::Certificates;
 
 /// Run one node of a cluster
 #[derive(clap::Args)]
@@ -146,9 +148,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let machine = args.service.machine(cluster, &args.cluster, own, dir);
         let joining =
             Joining { machine, rack: None, listen: args.service.listen, create: false, is_leaving: true };
-        return end(&args.service, loft_node::run_machine(joining)?);
+        return end(&args.service, loft_machine::run_machine(joining)?);
     }
-    let ending = loft_node::run(loft_node::Options {
+    let ending = loft_machine::run_node(loft_node::Options {
         cluster,
         certificates: args.service.certificates(&args.cluster, &args.name),
         disk_budget_bytes: args.service.disk_budget_bytes(),

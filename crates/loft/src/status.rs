@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use loft_cluster::ClusterFile;
-use loft_node::StatusClient;
+use loft_status::StatusClient;
 use loft_wire::{Claims, Role};
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;

@@ -15,8 +15,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use loft_client::{Client, Import, Options};
 use loft_cluster::{ClusterFile, machine_of};
-use loft_node::{StatusClient, once_released};
 use loft_server::{MAX_SITE_SERVERS, MAX_SITES, Roster};
+use loft_sockets::in_use::once_released;
+use loft_status::StatusClient;
 use loft_store::Folder;
 use loft_wire::Level;
 use loft_workload::demo;
@@ -86,7 +87,7 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<ExitCode> {
     let import = args.import.as_deref().map(Import::read).transpose()?;
     // Each machine costs this process a pipe and a claim on a port.
-    loft_node::max_connections()?;
+    loft_sockets::listening::max_connections()?;
     let dir = std::path::absolute(&args.dir)?;
     let _lock = once_released(dir.display(), || Folder::lock(&dir))
         .with_context(|| format!("cannot use {}", dir.display()))?;

@@ -3,7 +3,7 @@
 use std::borrow::Borrow;
 use std::time::Duration;
 
-use loft_node::NodeStatus;
+use loft_status::NodeStatus;
 use tokio::time::sleep;
 
 use crate::remote::Remote;

@@ -38,9 +38,10 @@ pub fn routes() -> Router<Arc<Node>> {
 
 /// The servers that have been taken out with no proof that others hold all they saved, as of one roster.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct WriteOffs {
+pub struct WriteOffs {
     /// The register's own, since a cluster file may be ahead of that.
     pub roster: Option<Roster>,
+    /// Their names.
     pub servers: Vec<String>,
 }
 

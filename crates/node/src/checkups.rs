@@ -9,10 +9,10 @@ use std::time::Duration;
 use axum::http::StatusCode;
 use loft_api::Problem;
 use loft_server::{Checkup, MAX_REPLAYED_US};
+use loft_status::{PATIENCE, StatusClient};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::StatusClient;
-use crate::digest::{PATIENCE, inspect};
+use crate::digest::inspect;
 use crate::process::Node;
 use crate::status::of_server;
 

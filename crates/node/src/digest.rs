@@ -5,30 +5,17 @@
 //! live layout is then compared with its own server's trailing copy and log, in a [checkup](crate::checkups).
 
 use std::sync::Mutex;
-use std::time::Duration;
 
 use loft_server::{Lane, Server};
-use serde::{Deserialize, Serialize};
+use loft_status::{PATIENCE, SettledDigest};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use crate::inbox::Input;
 use crate::process::Node;
 
-/// How long to wait for settlement to reach the time, and then for a digest of whatever is settled.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(4);
-
 /// The last digest taken, which spares an idle cluster the work.
 static LAST: Mutex<Option<SettledDigest>> = Mutex::new(None);
-
-/// The digest of the settled layout. At rest it is that of every copy.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SettledDigest {
-    /// The last ruling in it. Digests at one ruling must be equal.
-    pub ruling: u64,
-    /// In hexadecimal.
-    pub digest: String,
-}
 
 /// The digest at the first cut that reaches `time_us`, or where settlement stands if that does not come.
 pub(crate) async fn settled_up_to(node: &Node, time_us: u64) -> Option<SettledDigest> {

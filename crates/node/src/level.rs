@@ -10,10 +10,10 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{Json, Router};
 use loft_access::{Role, User};
+use loft_status::StatusClient;
 use loft_wire::Level;
 use tokio::sync::watch;
 
-use crate::StatusClient;
 use crate::process::Node;
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);

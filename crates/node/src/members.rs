@@ -5,6 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use loft_cluster::ClusterFile;
+use loft_sockets::listening::port_of;
 use loft_store::{Folder, Identity, Store};
 
 const MAX_NAME_BYTES: usize = 64;
@@ -18,13 +19,6 @@ pub fn check_name(name: &str) -> Result<()> {
         "the name {name:?} must be 1 to {MAX_NAME_BYTES} letters, digits, - and _, and not start with -"
     );
     Ok(())
-}
-
-/// The port of a `host:port` address.
-pub fn port_of(address: &str) -> Result<u16> {
-    let authority = address.parse::<axum::http::uri::Authority>().ok();
-    let port = authority.filter(|authority| !authority.host().is_empty()).and_then(|it| it.port_u16());
-    port.filter(|&port| port != 0).with_context(|| format!("the address {address:?} is not HOST:PORT"))
 }
 
 /// Checks that servers can run the cluster that a file describes.
@@ -61,8 +55,8 @@ pub fn editor_url(cluster: &ClusterFile) -> String {
 }
 
 /// Whether to believe `--new`. It is wrong for an empty folder if another server has edits, since this one may have saved those.
-pub(crate) async fn is_really_new(cluster: &ClusterFile, dir: &Path) -> Result<bool> {
-    let answers = crate::StatusClient::new(cluster)?.all().await;
+pub async fn is_really_new(cluster: &ClusterFile, dir: &Path) -> Result<bool> {
+    let answers = loft_status::StatusClient::new(cluster)?.all().await;
     let has_edits = answers.iter().flatten().flat_map(|it| &it.server).any(|it| it.latest_us > 0);
     let is_lost = has_edits && cluster.version() == 0 && !Store::is_in(dir) && !crate::has_servers(dir);
     if is_lost {

@@ -8,11 +8,12 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use axum::Router;
 use loft_access::Gate;
 use loft_cluster::{ClusterFile, Role};
 use loft_link::reqwest::Url;
-use loft_link::{Connector, Quic, UdpPort};
-use tokio::net::TcpSocket;
+use loft_link::{Connector, Quic, Shortcuts, UdpPort};
+use loft_sockets::listening::{bind, loopback_for, max_connections};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Semaphore, oneshot, watch};
 
@@ -21,27 +22,22 @@ use crate::cuts::{self, Cuts};
 use crate::dial::Links;
 use crate::engine::Ends;
 use crate::engine_thread::EngineThread;
-use crate::http;
+use crate::hosting::Resident;
 use crate::in_use::once_released;
 use crate::inbox::{Inbox, Input, inbox};
 use crate::listing::Listing;
-use crate::machine::{Machine, MachineOptions, Resident, brief};
-use crate::members::{check_cluster, create_folder, index_of, port_of};
+use crate::members::{check_cluster, create_folder, index_of};
 use crate::peers::Traffic;
 use crate::register::RegisterHandle;
 use crate::supervisor::Supervisor;
 use crate::tls::Certificates;
+use crate::{brief, http};
 
-const MAX_CONNECTIONS: u64 = 8192;
-/// Descriptors that callers cannot take, but for a few that ask for the status, so that the data folder and the links to peers never lack one.
-const RESERVED_DESCRIPTORS: u64 = 192;
-const LISTEN_BACKLOG: u32 = 4096;
 /// How many copies may be part-way through a message of many frames.
 const LARGE_MESSAGES: usize = 4;
-const MAX_SOCKET_THREADS: usize = 4;
 
 /// Time for the last answers and farewells to go out, and for a removed relay's copies to move.
-pub(crate) const LAST_WORDS: Duration = Duration::from_millis(500);
+pub const LAST_WORDS: Duration = Duration::from_millis(500);
 
 /// The exit status of a node that is no longer in its cluster, which a service manager should not start again.
 pub const REMOVED: u8 = 78;
@@ -152,21 +148,12 @@ impl Node {
 
 /// Runs a node until it is told to end, or until it is clear that it cannot start. The caller should then end
 /// the process: a server has nothing to finish, since all that it has promised is on disk.
-pub fn run(options: Options) -> Result<Ending> {
-    block_on(serve(options))
-}
-
-pub(crate) fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
-    let threads = std::thread::available_parallelism()?.get().min(MAX_SOCKET_THREADS);
-    let mut builder = tokio::runtime::Builder::new_multi_thread();
-    let runtime = builder.worker_threads(threads).thread_name("sockets").enable_all().build()?;
-    let outcome = runtime.block_on(work);
-    // Tasks that saw their runtime shut down would panic, and that is not the reason to report.
-    std::mem::forget(runtime);
-    outcome
-}
-
-async fn serve(options: Options) -> Result<Ending> {
+///
+/// A server with a port of its own is a machine too. `start_machine` then gives what that port serves.
+pub async fn serve(
+    options: Options,
+    start_machine: impl FnOnce(Resident) -> Result<(Router, Shortcuts)>,
+) -> Result<Ending> {
     let Options {
         cluster,
         name,
@@ -273,7 +260,7 @@ async fn serve(options: Options) -> Result<Ending> {
         large_turns: Arc::new(Semaphore::new(LARGE_MESSAGES)),
         redialled: Mutex::default(),
     });
-    if let Some(path) = cuts.clone() {
+    if let Some(path) = cuts {
         cuts::watch(node.clone(), path)?;
     }
     if let Some(port) = node.udp_port.clone() {
@@ -317,27 +304,12 @@ async fn serve(options: Options) -> Result<Ending> {
     } else {
         crate::relay::start(&node, inputs)?
     };
-    let (machine, router) = match dir.filter(|_| has_port) {
-        Some(dir) => {
-            let (cluster, own, origins) = (node.cluster.clone(), node.own().listed(), node.origins.clone());
-            let options = MachineOptions {
-                cluster,
-                own,
-                dir,
-                certificates,
-                origins,
-                disk_budget_bytes,
-                rest_after,
-                cuts,
-            };
-            let (machine, router) = Machine::start(options, Some(Resident { node: node.clone(), router }))?;
-            (Some(machine), router)
-        }
-        None => (None, router),
-    };
     match entrance {
         Entrance::Port(listener) => {
-            let shortcuts = machine.as_ref().map_or_else(loft_link::no_shortcuts, Machine::shortcuts);
+            let (router, shortcuts) = match dir {
+                Some(dir) => start_machine(Resident { node: node.clone(), dir, router })?,
+                None => (router, loft_link::no_shortcuts()),
+            };
             tokio::spawn(loft_link::serve_with_shortcuts(
                 listener,
                 router,
@@ -370,9 +342,6 @@ async fn serve(options: Options) -> Result<Ending> {
         _ = terminate.recv() => Ending::Stopped,
     };
     tracing::info!("stopping");
-    if let Some(machine) = machine {
-        machine.stop(ending).await;
-    }
     Ok(ending)
 }
 
@@ -381,26 +350,4 @@ enum Entrance {
     Port(tokio::net::TcpListener),
     /// Through its machine, with the edition of the last brief from that.
     Behind(String, watch::Receiver<u64>),
-}
-
-/// Raises the limit on descriptors, and gives how many connections that leaves room for. A connection that is passed on takes two.
-pub fn max_connections() -> Result<usize> {
-    let descriptors = rlimit::increase_nofile_limit(2 * MAX_CONNECTIONS + RESERVED_DESCRIPTORS)?;
-    Ok(descriptors.saturating_sub(RESERVED_DESCRIPTORS).clamp(1, MAX_CONNECTIONS) as usize)
-}
-
-pub(crate) fn loopback_for(address: &str) -> Result<SocketAddr> {
-    if let Some(address) = address.parse::<SocketAddr>().ok().filter(|address| address.ip().is_loopback()) {
-        return Ok(address);
-    }
-    let port = port_of(address)?;
-    tracing::warn!("other machines cannot reach {address} without --listen, such as --listen 0.0.0.0:{port}");
-    Ok((Ipv4Addr::LOCALHOST, port).into())
-}
-
-pub(crate) fn bind(address: SocketAddr) -> std::io::Result<tokio::net::TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(LISTEN_BACKLOG)
 }

@@ -10,11 +10,11 @@ use axum::middleware::Next;
 use axum::response::Response;
 use futures_util::StreamExt;
 use loft_server::{Bookmark, Roster, Server};
+use loft_status::NodeStatus;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::NodeStatus;
 use crate::digest::{inspect, settled_up_to};
 use crate::process::Node;
 
@@ -24,9 +24,12 @@ const READING_PATIENCE: Duration = Duration::from_secs(30);
 
 /// What a resting server's machine keeps of it.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Keepsake {
+pub struct Keepsake {
+    /// Where it stopped.
     pub bookmark: Bookmark,
+    /// The last that it knew.
     pub roster: Arc<Roster>,
+    /// What it said as it came to rest.
     pub status: NodeStatus,
     /// Its folder's, from when its process has ended.
     #[serde(default)]
@@ -51,14 +54,14 @@ pub(crate) struct Rest {
 }
 
 /// Whether a request needs the layout awake. `path` is under `/layouts/NAME/`. Peers wake each other by their links alone.
-pub(crate) fn is_use(method: &Method, path: &str) -> bool {
+pub fn is_use(method: &Method, path: &str) -> bool {
     let route = path.split('/').next().unwrap_or_default();
     let is_look = method == Method::GET && path == "roster";
     !is_look && !["status", "metrics", "restart", "peer", "presence", "heard"].contains(&route)
 }
 
 /// What follows `/layouts/NAME/`.
-pub(crate) fn route_of(path: &str) -> &str {
+pub fn route_of(path: &str) -> &str {
     path.splitn(4, '/').last().unwrap_or_default()
 }
 

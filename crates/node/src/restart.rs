@@ -15,12 +15,12 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use loft_access::{Role, User};
 use loft_cluster::ClusterFile;
+use loft_status::{NodeStatus, StatusClient};
 use loft_wire::Level;
 use tokio::process::Command;
 use tokio::time::timeout;
 
 use crate::process::{Ending, Node};
-use crate::{NodeStatus, StatusClient};
 
 const TRIAL_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -94,14 +94,6 @@ pub(crate) fn is_leaving() -> bool {
     LEAVING.load(Ordering::SeqCst) > 0
 }
 
-impl NodeStatus {
-    /// Whether it serves, votes and is a witness for `sync`, and is not about to restart.
-    pub fn is_back(&self) -> bool {
-        let votes = self.server.as_ref().is_none_or(|it| it.voting && it.witness && it.arbiter.is_some());
-        self.problem.is_none() && votes && !self.is_restarting
-    }
-}
-
 /// A server that must be back before its site can save, and the cluster can rule, without this one.
 async fn needed_first(node: &Node) -> Option<String> {
     let file = &node.listing().file.without_missing();
@@ -145,7 +137,7 @@ pub async fn installed_level() -> Result<Level> {
 }
 
 /// Checks that the installed program starts, and speaks the cluster's level if that is known, or else this program's.
-pub(crate) async fn try_program(cluster: Option<Level>) -> Result<()> {
+pub async fn try_program(cluster: Option<Level>) -> Result<()> {
     let (new, cluster) = (installed_level().await?, cluster.unwrap_or(Level::own()));
     let advice = match new < cluster {
         true => "only a backup leads back from a level that has been raised",

@@ -7,8 +7,9 @@ use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
 use loft_cluster::ClusterFile;
 use loft_directory::{Directory, Staffing};
-use loft_node::{ListedLayout, ListedLayouts, Restored};
+use loft_node::Restored;
 use loft_release::backup::{Backup, Manifest};
+use loft_status::{ListedLayout, ListedLayouts};
 
 use super::adding::{self, in_words, servers_of};
 use super::list::{Entry, List, usual_file};

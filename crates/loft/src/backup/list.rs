@@ -7,9 +7,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use loft_directory::Staffing;
 use loft_durable::Replacement;
-use loft_node::ListedLayout;
 use loft_release::Digest;
 use loft_release::backup::Backup;
+use loft_status::ListedLayout;
 use serde::{Deserialize, Serialize};
 
 const FILE: &str = "layouts.json";

@@ -9,7 +9,8 @@ use loft_cluster::Located;
 use loft_cluster::{ClusterFile, Role};
 use loft_link::reqwest::StatusCode;
 use loft_link::{Connector, message_in};
-use loft_node::{ListedLayouts, ListedMachine, MachineRun, NodeStatus, StatusClient};
+use loft_node::ListedMachine;
+use loft_status::{ListedLayouts, MachineRun, NodeStatus, StatusClient};
 use loft_wire::Level;
 
 use super::restart::{RETRY_SPREAD, START_TIMEOUT, one_at_a_time, raise};

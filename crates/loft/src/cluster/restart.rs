@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use loft_cluster::{ClusterFile, Node, Role};
 use loft_link::Connector;
 use loft_link::reqwest::{Method, StatusCode};
-use loft_node::{NodeStatus, StatusClient};
+use loft_status::{NodeStatus, StatusClient};
 
 use super::session::{CALL_TIMEOUT, Progress, Session, arbiter_in};
 

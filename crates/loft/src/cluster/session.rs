@@ -8,9 +8,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use loft_cluster::{ClusterFile, Node};
 use loft_link::{Authority, Connector, host_of};
-use loft_node::{NodeStatus, StatusClient};
 use loft_roster::{Request, Roster, Stage, machine_of};
-
+use loft_status::{NodeStatus, StatusClient};
 use serde::Serialize;
 
 use crate::chosen::Chosen;

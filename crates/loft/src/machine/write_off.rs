@@ -9,8 +9,8 @@ use futures_util::{StreamExt, stream};
 use loft_client::{ask_any, find_layout};
 use loft_cluster::{ClusterFile, Located};
 use loft_link::Connector;
-use loft_node::{ListedLayouts, StatusClient};
 use loft_roster::machine_of;
+use loft_status::{ListedLayouts, StatusClient};
 
 use super::LOOK_INTERVAL;
 

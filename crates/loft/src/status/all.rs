@@ -4,7 +4,7 @@ use anyhow::Result;
 use futures_util::{StreamExt, stream};
 use loft_client::ask_any;
 use loft_cluster::ClusterFile;
-use loft_node::{ListedLayout, ListedLayouts};
+use loft_status::{ListedLayout, ListedLayouts};
 use serde_json::{Value, json};
 
 use super::health::Health;

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use loft_cluster::{ClusterFile, Node, Role};
-use loft_node::{Checkup, NamedFork, NodeStatus};
+use loft_node::Checkup;
 use loft_server::{LineStatus, Status};
+use loft_status::{NamedFork, NodeStatus};
 
 /// A site that a full line keeps further behind than this is not well.
 const BEHIND_US: u64 = 5_000_000;

@@ -6,7 +6,7 @@ use anyhow::Result;
 use loft_client::ask_any;
 use loft_cluster::ClusterFile;
 use loft_directory::CrowdedRack;
-use loft_node::ListedLayouts;
+use loft_status::ListedLayouts;
 use serde_json::{Value, json};
 
 use super::Args;

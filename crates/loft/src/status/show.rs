@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use comfy_table::{Table, presets};
 use loft_cluster::{ClusterFile, Node};
-use loft_node::NodeStatus;
+use loft_status::NodeStatus;
 use serde_json::{Value, json};
 
 use super::health::{Digests, Health, Survey, is_serving};

@@ -9,8 +9,9 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use loft_cluster::{ClusterFile, Machine, Node, Ports, Role, machine_of};
-use loft_node::{create_first_folder, once_released};
+use loft_machine::create_first_folder;
 use loft_roster::Roster;
+use loft_sockets::in_use::once_released;
 use loft_store::Folder;
 
 use super::Args;

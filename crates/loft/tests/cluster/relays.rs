@@ -5,7 +5,7 @@ use std::io::Write;
 use loft_client::{ClusterFile, Presence};
 use loft_link::Connector;
 use loft_link::reqwest::{Method, StatusCode};
-use loft_node::NodeStatus;
+use loft_status::NodeStatus;
 use loft_wire::{Decoder, Dialled, Hello, ToCopy, Vector, copy_path};
 use rustix::process::Signal;
 use serde_json::{Value, json};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use loft_access::{Denied, Gate, User};
 use loft_server::{FORKS_ALLOWED, Forks, Register};
-use serde::{Deserialize, Serialize};
+use loft_status::NamedFork;
 use tokio::sync::watch;
 
 use crate::process::Node;
@@ -42,19 +42,6 @@ impl Bar {
             ))),
         }
     }
-}
-
-/// A fork of the last hour.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct NamedFork {
-    /// Whose client made it.
-    pub user: String,
-    /// Its writer.
-    pub writer: u64,
-    /// How long ago it was mended.
-    pub age_s: u64,
-    /// Whether that writer's edits are refused now.
-    pub refused: bool,
 }
 
 pub fn recent_forks(node: &Node, server: &loft_server::Status) -> Vec<NamedFork> {

@@ -24,7 +24,7 @@ use loft_wire::{Claims, Level};
 use serde_json::{Value, json};
 
 pub use self::body::read_first;
-pub use self::forks::{Bar, NamedFork, recent_forks};
+pub use self::forks::{Bar, recent_forks};
 pub use self::grants::renew_all;
 pub use self::origin::only_for_own_pages;
 pub use self::pacing::pass_on;

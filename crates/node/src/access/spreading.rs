@@ -18,6 +18,7 @@ pub const HEARD: &str = "/heard";
 /// One that takes longer may hang, or be cut off, and hears when it is back.
 const PATIENCE: Duration = Duration::from_secs(3);
 
+/// The query of [`HEARD`].
 #[derive(Serialize, Deserialize)]
 pub struct Awaited {
     /// Of the first layout's register.

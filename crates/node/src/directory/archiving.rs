@@ -9,9 +9,9 @@ use loft_directory::{Directory, Refusal};
 use loft_link::reqwest::Method;
 use loft_roster::machine_of;
 use loft_server::Register;
+use loft_status::ListedLayouts;
 
 use super::ask;
-use crate::ListedLayouts;
 use crate::process::Node;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(8);

@@ -16,6 +16,8 @@ use loft_link::reqwest::Method;
 use loft_release::Release;
 use loft_roster::{Request, machine_of};
 use loft_server::RegisterError;
+use loft_sockets::listening::port_of;
+use loft_status::{MachineRun, NodeStatus, StatusClient};
 use loft_wire::Level;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -23,8 +25,8 @@ use tokio::time::{sleep, timeout};
 
 use super::archiving::RollCall;
 use super::{ask, file_of, release_path, writes_for};
+use crate::check_name;
 use crate::process::Node;
-use crate::{MachineRun, NodeStatus, StatusClient, check_name, port_of};
 
 pub(super) const OPENING_PATIENCE: Duration = Duration::from_secs(120);
 pub(super) const LOOK_INTERVAL: Duration = Duration::from_millis(50);

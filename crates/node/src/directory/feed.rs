@@ -20,6 +20,7 @@ pub const FIRST_LEVEL: &str = "level";
 /// How long a request waits for news that concerns its machine.
 pub const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
+/// A machine's request for news of the directory.
 #[derive(Serialize, Deserialize)]
 pub struct Wanted {
     /// Who asks.
@@ -42,6 +43,7 @@ fn has_news_for(node: &Node, register: &Register, machine: &str, after: u64) -> 
         || entries(register).any(|(key, version, _)| version > after && directory.concerns(key, machine))
 }
 
+/// What a mirror at a version lacks.
 pub fn update_from(register: &Register, after: u64) -> Update {
     let roster = register.roster().map(|roster| serde_json::to_vec(&roster).expect("it is plain data"));
     let roster = register.keeping_roster().expected.zip(roster.as_deref());

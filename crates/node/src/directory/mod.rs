@@ -20,10 +20,10 @@ use loft_directory::{Directory, Planner};
 use loft_roster::machine_of;
 use loft_server::{Register, Write};
 
-pub(crate) use self::calls::{ask, release_path};
+pub use self::calls::{ask, release_path};
 pub(crate) use self::changes::check_request;
-pub(crate) use self::feed::{FIRST_LEVEL, FIRST_ROSTER, LONGEST_WAIT, Wanted, require_machine, update_from};
-pub(crate) use self::planning::Receipt;
+pub use self::feed::{FIRST_LEVEL, FIRST_ROSTER, LONGEST_WAIT, Wanted, require_machine, update_from};
+pub use self::planning::Receipt;
 pub use self::planning::{ListedMachine, ListedMachines};
 pub use self::restoring::{Restored, Restoring};
 use crate::process::Node;
@@ -77,7 +77,8 @@ fn writes_for(register: &Register, old: &Directory, new: &Directory) -> Vec<Writ
         .collect()
 }
 
-pub(crate) fn guarded(directory: &Directory, id: &str) -> Guarded {
+/// What a layout's gate goes by.
+pub fn guarded(directory: &Directory, id: &str) -> Guarded {
     let layout = &directory.layouts[id];
     Guarded {
         scope: if id == directory.first { Scope::First } else { Scope::Later(id.into()) },
@@ -87,7 +88,7 @@ pub(crate) fn guarded(directory: &Directory, id: &str) -> Guarded {
 }
 
 /// The file of a layout whose servers run, with each at its machine's present address.
-pub(crate) fn file_of(cluster: &ClusterFile, directory: &Directory, id: &str) -> Option<ClusterFile> {
+pub fn file_of(cluster: &ClusterFile, directory: &Directory, id: &str) -> Option<ClusterFile> {
     let mut roster = directory.layouts.get(id)?.placement()?.roster.clone();
     for seat in &mut roster.seats {
         if let Some(machine) = directory.machines.get(machine_of(&seat.name)) {

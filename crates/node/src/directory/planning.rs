@@ -31,6 +31,7 @@ const STEP_TIMEOUT: Duration = Duration::from_secs(15);
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Receipt {
+    /// This server is the arbiter.
     Taken(loft_directory::Receipt),
     /// This other server is the arbiter.
     Elsewhere(loft_roster::Node),

@@ -302,7 +302,7 @@ impl Restore {
     }
 
     /// The same for a later layout, whose users are the cluster's.
-    pub(crate) fn read_as_later(path: &Path) -> Result<Self> {
+    pub fn read_as_later(path: &Path) -> Result<Self> {
         Self::read_as(path, false)
     }
 

@@ -38,7 +38,7 @@ use loft_server::{Config, Point, Server, Worker};
 use loft_store::Annex;
 use tokio::sync::{Semaphore, oneshot};
 
-pub(crate) use self::aside::download;
+pub use self::aside::download;
 pub use self::backup::Restore;
 pub(crate) use self::cabinet::{Files, Inventory};
 pub use self::sister::create_folder_from;

@@ -62,6 +62,7 @@ pub struct Asked<'a> {
 }
 
 impl Answered {
+    /// For an address at a site.
     pub fn new(site: &str, notebook: Option<Notebook>) -> Self {
         Self { site: site.parse().expect("a name is plain text"), notebook, layouts: Mutex::default() }
     }

@@ -34,6 +34,6 @@ impl Notebook {
     }
 
     fn path_of(&self, layout: &str) -> PathBuf {
-        crate::machine::layouts_in(&self.0).join(format!("{layout}.shown"))
+        crate::machine_folder::layouts_in(&self.0).join(format!("{layout}.shown"))
     }
 }

@@ -131,7 +131,7 @@ fn a_folder_that_is_used_again_never_mixes_its_runs_and_says_what_the_last_lacks
     let words = format!("backup restore {} --as again", named("main.loftbackup."));
     assert_ends(command(&new.path(), &words), 3, "restored  as again");
     let list = std::fs::read(named("layouts.json.")).unwrap();
-    serde_json::from_slice::<Vec<loft_node::ListedLayout>>(&list).expect("0.4.0 reads the list so");
+    serde_json::from_slice::<Vec<loft_status::ListedLayout>>(&list).expect("0.4.0 reads the list so");
     let earlier = restored_from(&old, &named("layouts.json."), &ONE);
     assert_eq!((exports(&earlier.path()), listed(&earlier.path(), "name").len()), (monday, 3));
 }

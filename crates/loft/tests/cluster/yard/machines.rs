@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use loft_cluster::ClusterFile;
-use loft_node::NodeStatus;
+use loft_status::NodeStatus;
 use rustix::process::Signal;
 use serde_json::json;
 

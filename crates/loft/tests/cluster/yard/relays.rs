@@ -4,7 +4,7 @@ use std::path::Path;
 
 use loft_client::{Client, ClusterFile};
 use loft_cluster::{Located, machine_of};
-use loft_node::NodeStatus;
+use loft_status::NodeStatus;
 
 use super::{api, copy, run};
 use crate::harness::{Cluster, assert_converged, eventually};
