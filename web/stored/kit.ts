@@ -2,9 +2,12 @@
 
 import { execFileSync } from "node:child_process";
 import { once } from "node:events";
-import { writeFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { join, resolve } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import type { Browser } from "playwright-core";
 import { LOFT, NativeCopy, start } from "../tests/harness/cluster";
+import { Tab } from "../tests/harness/tab";
 import { eventually } from "../tests/harness/wait";
 
 export type Edit = Record<string, unknown>;
@@ -103,4 +106,21 @@ export async function workApart(n: number): Promise<void> {
   await ola.go("online");
   await ola.save();
   await ola.end();
+}
+
+/** Nils's tab. */
+export async function tabOf(browser: Browser, address: string, left: number, scale = 1): Promise<Tab> {
+  const tab = await Tab.blank(await browser.newContext({ viewport: { width: 1280, height: 800 } }));
+  const token = JSON.parse(readFileSync("nils.json", "utf8")).secret;
+  await tab.open(`http://${address}/#secret=${token}&view=${left},0,${left + 1280 * scale},${800 * scale}`);
+  await tab.sync();
+  return tab;
+}
+
+/** Writes the sample of what a tab has stored. */
+export async function sampleStorage(tab: Tab): Promise<void> {
+  await tab.stored();
+  await sleep(HISTORY_MS);
+  const [stored] = (await tab.page.context().storageState({ indexedDB: true })).origins;
+  writeFileSync(sample("browser.json"), `${JSON.stringify(stored)}\n`);
 }

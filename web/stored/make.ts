@@ -15,7 +15,6 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { launch } from "../tests/harness/chromium";
 import { freePort, LOFT, start, temporaryFolder } from "../tests/harness/cluster";
 import { CLIENT, startProvider } from "../tests/harness/provider";
-import { Tab } from "../tests/harness/tab";
 import { eventually } from "../tests/harness/wait";
 import {
   boxes,
@@ -27,9 +26,11 @@ import {
   loft,
   open,
   sample,
+  sampleStorage,
   samples,
   serve,
   set,
+  tabOf,
   workApart,
 } from "./kit";
 import { plant } from "./plant";
@@ -74,11 +75,8 @@ async function drag(): Promise<void> {
 
 /** Nils's tab lists a loss on `A`, watches his label of `B`, and has not saved his move of `C`. */
 async function useBrowser(address: string): Promise<void> {
-  const token = JSON.parse(readFileSync("nils.json", "utf8")).secret;
   const [browser, ola] = [await launch(), await open("ola")];
-  const context = await browser.newContext({ viewport: { width: 1280, height: 800 } });
-  const nils = await Tab.blank(context);
-  await nils.open(`http://${address}/#secret=${token}&view=0,0,1280,800`);
+  const nils = await tabOf(browser, address, 0);
   await ola.go("offline");
   for (const shape of ["A", "B"]) {
     await nils.select(shape);
@@ -94,10 +92,7 @@ async function useBrowser(address: string): Promise<void> {
   await ola.end();
   await nils.setOnline(false);
   await nils.move("C", [0, 100]);
-  await nils.stored();
-  await sleep(HISTORY_MS);
-  const [stored] = (await context.storageState({ indexedDB: true })).origins;
-  writeFileSync(sample("browser.json"), `${JSON.stringify(stored)}\n`);
+  await sampleStorage(nils);
   await browser.close();
 }
 

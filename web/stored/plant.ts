@@ -9,7 +9,6 @@ import type { Browser } from "playwright-core";
 import type { Point } from "../src/model/calls";
 import { launch } from "../tests/harness/chromium";
 import { LOFT, NativeCopy, start } from "../tests/harness/cluster";
-import { Tab } from "../tests/harness/tab";
 import { eventually } from "../tests/harness/wait";
 import {
   create,
@@ -20,8 +19,10 @@ import {
   loft,
   open,
   sample,
+  sampleStorage,
   serve,
   set,
+  tabOf,
   workApart,
 } from "./kit";
 
@@ -50,14 +51,6 @@ const PAPERS = [
 const box = (id: string, x: number, y: number, kind = "box") => create(id, kind, { x, y, w: 80, h: 60 });
 /** Some commands answer with an exit status that is not 0. */
 const answer = (line: string) => spawnSync(LOFT, line.split(" "), { encoding: "utf8" }).stdout;
-
-async function tabOf(browser: Browser, address: string, left: number, scale = 1): Promise<Tab> {
-  const tab = await Tab.blank(await browser.newContext({ viewport: { width: 1280, height: 800 } }));
-  const token = JSON.parse(readFileSync("nils.json", "utf8")).secret;
-  await tab.open(`http://${address}/#secret=${token}&view=${left},0,${left + 1280 * scale},${800 * scale}`);
-  await tab.sync();
-  return tab;
-}
 
 async function save(user: string, ...edits: Edit[]): Promise<void> {
   const copy = await open(user);
@@ -195,10 +188,7 @@ async function leaveTab(browser: Browser, address: string): Promise<void> {
   await nils.undo();
   await nils.move("C2", [0, 100]);
   await nils.has({ "B2.x": 20_800, "C2.y": 400 });
-  await nils.stored();
-  await sleep(HISTORY_MS);
-  const [stored] = (await nils.page.context().storageState({ indexedDB: true })).origins;
-  writeFileSync(sample("browser.json"), `${JSON.stringify(stored)}\n`);
+  await sampleStorage(nils);
 }
 
 async function answers(questions: string[]): Promise<Edit> {

@@ -15,7 +15,7 @@ use crate::export::parts::ERROR;
 use crate::export::sheet::{CHAIN, CHAIN_OPACITY, Colour, PIPE_WIDTH, mm, reach};
 use crate::export::symbols::{Form, Point, strokes};
 
-const DIMENSION_INK: Colour = Colour([70; 3]);
+pub const DIMENSION_INK: Colour = Colour([70; 3]);
 const DIMENSION_FONT: f64 = 1.8;
 const DIMENSION_WEIGHT: f64 = 0.08;
 /// From a pipe's side to its dimension line.

@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use loft_layout::format_mm;
 use loft_piping::{Component, Run, Spool, Spot, Works};
 
+use super::figures::DIMENSION_INK as INK;
 use super::pen::{Pen, fill, line, rounded, stroke};
 use crate::export::sheet::{Colour, mm};
 use crate::export::symbols::Point;
 
-const INK: Colour = Colour([70; 3]);
 const FONT: f64 = 2.6;
 const PIPE_WEIGHT: f64 = 0.7;
 const THIN: f64 = 0.15;
