@@ -32,6 +32,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 ### The layout, and its size
 
 - [The state, and three crates above it](the-state-and-three-crates-above-it.md)
+- [Splitting the node](splitting-the-node.md)
 - [A smaller copy, opened in a few passes](a-smaller-copy.md)
 - [One name, one value](one-name-one-value.md)
 - [Attributes by column, and opening a real ship](attributes-by-column.md)
