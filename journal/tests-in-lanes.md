@@ -64,6 +64,50 @@ It was a bug. A server that came to rest while its machine asked it for leave ga
 **Load does not find such races, and threads that stall by themselves do:** load slows both sides alike. One stall in 600 calls, over the whole lane, failed that test at once, and two more.
 A flood was no flood, since its sender made a call for each frame. The other has 104 copies on two threads, which were then hardly ever awake.
 
+## From 17 minutes towards 10
+
+A fresh run had grown to 16 to 18 minutes on 32 idle cores. No idle machine was at hand, so I counted processor time, with a wrapper round `rustc`.
+The machine's load was 50 to 500, which inflates every figure here. Each was taken once.
+
+**The build was the largest part:** 9,470 s, or 5 minutes of every core. It ended with `node` and `loft` nearly alone, for 175 s.
+
+| at `opt-level = 2` | s |
+|---|--:|
+| our libraries, native and for WebAssembly | 3,010 |
+| 74 programs of integration tests | 1,870 |
+| dependencies | 1,670 |
+| 57 programs of unit tests | 1,360 |
+| the program, the simulator and the benchmarks | 620 |
+| linking the WebAssembly | 400 |
+| examples | 180 |
+
+I built the simulator in four ways, and ran 74 seeds of every family in each:
+
+| | build, s | run, s |
+|---|--:|--:|
+| level 2 | 1,640 | 121 |
+| **level 1** | 940 | 135 |
+| level 2, `lto = "off"` | 900 | 148 |
+| level 1, `lto = "off"` | 760 | 182 |
+
+Tests run for about as long as they build, so the last two lose what they gain. Level 1 is the profile `checks`, with the solver, the models, hashes and packers left at 2.
+
+| change | gain |
+|---|---|
+| the profile `checks`, and no examples, which Clippy checks and no test runs | the native build's `rustc` takes 3,950 s in place of 8,330 |
+| `planted` shares that build's folder and features | it builds four crates, and not the core and its dependencies again |
+| the refusal of planted faults is checked with the workspace's features, and lints use level 0 | dependencies are checked once; not timed |
+| the seeds go on beside the tests in real time | about 2,700 s leave the time before the quiet period |
+| `plans` is a lane | it no longer follows the 220 s of known issues |
+
+**The seeds are back beside the clusters, but fenced.** They use no disk. They and the models keep to half the cores, under `SCHED_IDLE`. The models had every core before.
+Niceness was a weak fence: Linux shares processors between sessions first, and Chromium and a machine's children each start one. Whether this is as steady as the quiet period, only whole runs can show.
+
+**Fewer test programs was a wrong guess.** Linking is not their cost. Each compiled the core's generic code again, and at level 1 Rust shares that between crates. The 74 now take 640 s, and merging the small ones would save under a third of that.
+
+**What stands in the way of 10 minutes** is the quiet period itself. At a load of up to 300, three tests of `loft chaos` took 286 to 360 s, and a fourth was stopped at 430 s. They mostly wait. The first 362 tests on processes summed to 6,300 s, which is 390 s at 16 at a time.
+The lasting faults could be dealt into six tests in place of three, and more tests could run at once. Both change what runs together in real time, so each needs many runs on an idle machine first.
+
 ## The thresholds
 
 Debug assertions lowered 17 constants. So the simulator, the real clusters and the browser's servers never ran the solver that ships.
