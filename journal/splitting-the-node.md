@@ -15,6 +15,6 @@ In the profile `checks`, `node` now takes 203 s and `machine` 85 s. The split wa
 
 ## What is left
 
-- **`past/` is still in `node`.** Its routes use eleven parts of `Node`, and the engine, the status and `live.rs` call into it. As a crate it would make `Node` public, or need a trait as wide.
+- **`past/` is still in `node`.** Its routes use over a dozen parts of `Node`, and the engine, the status and `live.rs` call into it. As a crate it would make `Node` public, or need a trait as wide.
 - **A relay still uses `server`,** for `loft_server::serving`, `Entry`, `CopyId`, `Beat` and the default limits. A crate for the audience would take those, `Source`, `vet`, and nine files of `copies/`. None of them needs the server's context.
 - **`api` and `client` still use `editor`,** for `Repeat`, which drives one. So a change of a gesture still builds them.

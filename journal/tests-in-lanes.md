@@ -97,7 +97,7 @@ Tests run for about as long as they build, so the last two lose what they gain. 
 | the profile `checks`, and no examples, which Clippy checks and no test runs | the native build's `rustc` takes 3,950 s in place of 8,330 |
 | `planted` shares that build's folder and features | it builds four crates, and not the core and its dependencies again |
 | the refusal of planted faults is checked with the workspace's features, and lints use level 0 | dependencies are checked once; not timed |
-| the seeds go on beside the tests in real time | about 2,700 s leave the time before the quiet period |
+| the seeds go on beside the tests in real time | their processor time, which a review put at 40 minutes, no longer delays the quiet period |
 | `plans` is a lane | it no longer follows the 220 s of known issues |
 
 **The seeds are back beside the clusters, but fenced.** They use no disk. They and the models keep to half the cores, under `SCHED_IDLE`. The models had every core before.
@@ -105,7 +105,7 @@ Niceness was a weak fence: Linux shares processors between sessions first, and C
 
 **Fewer test programs was a wrong guess.** Linking is not their cost. Each compiled the core's generic code again, and at level 1 Rust shares that between crates. The 74 now take 640 s, and merging the small ones would save under a third of that.
 
-**What stands in the way of 10 minutes** is the quiet period itself. At a load of up to 300, three tests of `loft chaos` took 286 to 360 s, and a fourth was stopped at 430 s. They mostly wait. The first 362 tests on processes summed to 6,300 s, which is 390 s at 16 at a time.
+**What stands in the way of 10 minutes** is the quiet period itself. At a load of up to 300, three tests of `loft chaos` took 286 to 360 s, and a fourth was stopped at 430 s. They mostly wait. The first 362 tests on processes summed to 6,300 s, which is 390 s at 16 at a time. Two of those failed at that load, and were not looked into.
 The lasting faults could be dealt into six tests in place of three, and more tests could run at once. Both change what runs together in real time, so each needs many runs on an idle machine first.
 
 ## The thresholds
