@@ -21,7 +21,6 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
@@ -30,6 +29,7 @@ from math import nan
 from operator import itemgetter
 from pathlib import Path
 
+from hosts import threads
 from large_edits import KINDS, add_large_edits
 
 HEADS = "p50 p99 max saved local verdict late join server MB cores small large stall"
@@ -113,27 +113,18 @@ def usage(pids: list[int]) -> tuple[float, float, float]:
     return time.monotonic(), ticks / os.sysconf("SC_CLK_TCK"), pages * os.sysconf("SC_PAGE_SIZE") / 1e6
 
 
-def threads(pids: list[int]) -> Counter[tuple[str, int]]:
-    """By the threads' name, a server's ms of running (0), ms of waiting for a processor (1), and wake-ups (2)."""
-    total: Counter[tuple[str, int]] = Counter()
-    for thread in (each for pid in pids for each in Path(f"/proc/{pid}/task").iterdir()):
-        try:
-            name, fields = (thread / "comm").read_text().strip(), (thread / "schedstat").read_text().split()
-        except OSError:
-            continue  # It has just ended.
-        for index, unit in enumerate((10**6, 10**6, 1)):
-            total[name, index] += int(fields[index]) // unit // len(pids)
-    return total
-
-
 def busiest(pids: list[int], seconds: float) -> str:
-    """Waits for so long, and then watches the threads for as long."""
+    """Waits for so long, and then watches a server's threads for as long: ms of running, of waiting, and wake-ups."""
     time.sleep(seconds)
-    before = threads(pids)
+    tasks = [task for pid in pids for task in Path(f"/proc/{pid}/task").iterdir()]
+    before = threads(tasks)
     time.sleep(seconds)
-    used = threads(pids) - before
+    used = threads(tasks) - before
     names = sorted({name for name, _ in used}, key=lambda name: -used[name, 0])[:5]
-    return "".join(f" {name} " + "/".join(f"{used[name, at] / seconds:.0f}" for at in range(3)) for name in names)
+    units = [unit * seconds * len(pids) for unit in (10**6, 10**6, 1)]
+    return "".join(
+        f" {name} " + "/".join(f"{used[name, at] / unit:.0f}" for at, unit in enumerate(units)) for name in names
+    )
 
 
 def load(args: argparse.Namespace, loft: str, cluster: Path, folder: Path) -> tuple[str, bool]:

@@ -17,9 +17,11 @@ from datetime import datetime, timezone
 from itertools import cycle
 from pathlib import Path
 
+from hosts import Watch, watch
+from time_goes import describe, explain
+
 HEADS = "copies edits p50 p99 max saved verdict open digests lost cores"
 SERVERS_PER_SITE = 3
-PROBE_SECONDS = 0.02
 
 
 @dataclass
@@ -138,18 +140,6 @@ def deliver(args: argparse.Namespace) -> None:
     create(args, [f"delivered-{number + 1}" for number in range(args.layouts)], {"shapes": args.shapes}, threes)
 
 
-def probe(machine: Machine, seconds: float) -> list[float]:
-    """Round trips to a machine's port, in ms. Its kernel answers a handshake, so Loft has no part in them."""
-    times, end, address = [], time.monotonic() + seconds, (socket.gethostbyname(machine.host), machine.port)
-    while (began := time.monotonic()) < end:
-        with socket.socket() as call:
-            call.settimeout(1)
-            call.connect_ex(address)
-            times.append(round(1e3 * (time.monotonic() - began), 2))
-        time.sleep(PROBE_SECONDS)
-    return times
-
-
 def play_part(args: argparse.Namespace, yard: Plan, work: Work, part: int) -> int:
     size = {**yard.ship(), "clients": work.copies, "sites": len(yard.sites()), "laptops": 0, "joiners": 0}
     seed, rate = args.seed * 1_000 + yard.work.index(work), round(work.rate * args.times)
@@ -158,42 +148,58 @@ def play_part(args: argparse.Namespace, yard: Plan, work: Work, part: int) -> in
     when = datetime.fromtimestamp(args.at, timezone.utc).strftime("%FT%TZ")
     words = [f"--layout={work.layout}", f"--script={script}", f"--part={part}/{len(work.hosts)}"]
     command = [args.loft, "load", *words, f"--result={stem}.result", f"--not-before={when}"]
-    with Path(f"{stem}.log").open("w") as log, subprocess.Popen(command, stdout=log, stderr=log) as run:
-        time.sleep(max(0, args.at - time.time()))
-        near = yard.at(yard.sites()[part % len(yard.sites())])
-        Path(f"{stem}.probe").write_text(json.dumps(probe(near[(seed + part) % len(near)], args.seconds)))
-    return run.returncode
+    with Path(f"{stem}.log").open("w") as log:
+        return subprocess.run(command, check=False, stdout=log, stderr=log).returncode
+
+
+def watch_host(args: argparse.Namespace, yard: Plan) -> None:
+    sites = {it.host: it.site for it in yard.machines}
+    sites |= {host: site for work in yard.work for host, site in zip(work.hosts, cycle(yard.sites()))}
+    if args.host in sites:
+        others = [it for it in yard.machines if it.host != args.host] or yard.machines
+        near, far = ([(it.host, it.port) for it in others if (it.site == sites[args.host]) == side] for side in (1, 0))
+        time.sleep(max(0, args.at + 1 - time.time()))
+        seen = watch(near, far, Path(args.dir), args.seconds - 1)
+        Path(args.out, f"{args.host}.watch").write_text(json.dumps(asdict(seen)))
 
 
 def play(args: argparse.Namespace) -> None:
-    """Opens this host's copies, and plays their shares from the time --at."""
+    """Opens this host's copies, and plays their shares from the time --at. Every host also watches itself then."""
     yard = Plan.read()
     parts = [
         (work, part) for work in yard.work[: args.layouts] for part, it in enumerate(work.hosts) if it == args.host
     ]
     with ThreadPoolExecutor(len(parts) or 1) as pool:
-        if any(list(pool.map(lambda it: play_part(args, yard, *it), parts))):
+        ends = pool.map(lambda it: play_part(args, yard, *it), parts)
+        watch_host(args, yard)
+        if any(list(ends)):
             sys.exit("a part did not end right: see its log")
 
 
 def report(args: argparse.Namespace) -> None:
     """Merges the results under --out, once they have been gathered from all hosts. Times are in ms."""
     print("".join(f"{head:>8}" for head in HEADS.split()))
-    is_right = True
-    for work in Plan.read().work[: args.layouts]:
+    yard, is_right, reports = Plan.read(), True, []
+    for work in yard.work[: args.layouts]:
         command = [args.loft, "report", *Path(args.out).rglob(f"{work.layout}.*.result")]
         merged = subprocess.run(command, check=False, capture_output=True, text=True)
         is_right &= merged.returncode == 0
         if merged.stdout:
             found = json.loads(merged.stdout)
+            reports.append((work, found))
             figures = [found["clients"], found["edits"], *(found["visible_ms"][it] for it in ("p50", "p99", "max"))]
             figures += [found[f"{name}_ms"]["p99"] for name in ("saved", "verdict", "open")]
             figures += [found["digests"], found["lost"], found["windows"][0]["cores"]]
             windows = [round(window["visible_ms"]["p99"]) for window in found["windows"]]
             print("".join(f"{figure:8.0f}" for figure in figures), windows, end=" ")
         print(work.layout, merged.stderr.strip())
-    trips = sorted(trip for file in Path(args.out).rglob("*.probe") for trip in json.loads(file.read_text()))
-    print(f"a bare round trip in a site: p50 {trips[len(trips) // 2]}, p99 {trips[len(trips) * 99 // 100]}")
+    watches = {file.stem: Watch(**json.loads(file.read_text())) for file in Path(args.out).rglob("*.watch")}
+    machines = [watches[host] for host in {it.host for it in yard.machines} & watches.keys()]
+    describe("machines", machines)
+    describe("hosts of copies", [watches[host] for host in {it for work, _ in reports for it in work.hosts}])
+    for work, found in reports[: args.explain]:
+        print(f"{work.layout}, p50 / p99:")
+        explain(found, work.hosts, machines, watches, len(yard.sites()))
     sys.exit(0 if is_right else 1)
 
 
@@ -213,6 +219,7 @@ def main() -> None:
     steps[start].add_argument("--listen", default="127.0.0.1", help="the address to listen on")
     for step in fill, play, report:
         steps[step].add_argument("--layouts", type=int, help="only the first so many")
+    steps[report].add_argument("--explain", type=int, default=2, help="say where the time goes for so many layouts")
     for step in fill, deliver:
         steps[step].add_argument("--at-once", type=int, default=4)
     steps[deliver].add_argument("--layouts", type=int, default=500)

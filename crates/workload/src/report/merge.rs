@@ -5,7 +5,8 @@ use anyhow::{Context, Result, ensure};
 
 use super::clocks::Clocks;
 use super::part::{Counts, Part, Share, WINDOW_US};
-use super::samples::is_kept;
+use super::samples::{Class, is_kept};
+use super::spread::{Reach, Tally};
 use super::{Merged, Report};
 
 impl Report {
@@ -21,18 +22,29 @@ impl Report {
         let clocks = Clocks::estimate(&parts);
         let playing = || parts.iter().enumerate().filter(|(_, part)| part.counts.clients > 0);
         let stride = playing().map(|(_, part)| part.samples.stride()).max().unwrap_or(1);
-        let mut unmatched = 0;
+        let (mut unmatched, mut spread) = (0, Tally::new(parts.len()));
+        let sites = parts[0].sites.max(1) as usize;
         for (from, part) in playing() {
             for (writer, seq, _, origin) in part.samples.own().filter(|it| is_kept(it.0, it.1, stride)) {
-                let mut last_us = 0;
+                let mut reaches = Vec::new();
                 for (to, other) in playing() {
+                    let taken = |time_us| clocks.convert(from, to, time_us).saturating_sub(origin.due_us);
                     match other.samples.get(writer, seq) {
                         Some(seen) if seen.last_us == 0 => {}
-                        Some(seen) => last_us = clocks.convert(from, to, seen.last_us).max(last_us),
+                        Some(seen) => reaches.push(Reach {
+                            part: to,
+                            is_near: from % sites == to % sites,
+                            first_us: (seen.first_us > 0).then(|| taken(seen.first_us)),
+                            last_us: taken(seen.last_us),
+                        }),
                         None => unmatched += 1,
                     }
                 }
-                whole.record_visible(origin, last_us);
+                let last_us = reaches.iter().map(|it| it.last_us).max().unwrap_or(0);
+                whole.record_visible(origin, origin.due_us + last_us);
+                if origin.class != Class::Late {
+                    spread.add(&mut reaches);
+                }
             }
         }
 
@@ -53,6 +65,7 @@ impl Report {
         }
         report.merged =
             Some(Merged { parts: parts.len(), one_in: stride, unmatched, clock_ms: clocks.error() });
+        report.spread = (sites > 1 && parts.len().is_multiple_of(sites)).then(|| spread.summary());
         Ok(report)
     }
 }

@@ -5,6 +5,7 @@ mod latency;
 mod merge;
 pub(crate) mod part;
 pub(crate) mod samples;
+mod spread;
 #[cfg(test)]
 mod tests;
 
@@ -17,6 +18,7 @@ pub use latency::Summary;
 use latency::ms;
 use part::WINDOW_US;
 pub use part::{Counts, Memory, Part, Share};
+pub use spread::{Spread, Steps, Straggler};
 
 /// The line that `loft load` and `loft report` print.
 #[derive(Clone, Debug, Serialize)]
@@ -66,6 +68,9 @@ pub struct Report {
     /// How the parts were merged.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub merged: Option<Merged>,
+    /// How edits spread over the parts, if each is at one site.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub spread: Option<Spread>,
     /// The run in steps of ten seconds.
     pub windows: Vec<WindowReport>,
 }
@@ -150,6 +155,7 @@ impl Report {
                 .map(|digest| loft_formats::hex(digest)),
             part: (part.share.count > 1).then(|| part.share.to_string()),
             merged: None,
+            spread: None,
             windows: windows.collect(),
         }
     }

@@ -93,6 +93,21 @@ fn a_merge_finds_the_last_copy_across_unequal_clocks() {
 }
 
 #[test]
+fn a_merge_says_how_edits_spread_and_which_part_came_last() {
+    let mut parts = parts(3000, [10_000; 3], |part, time_us| time_us + 9_000 * part);
+    parts.iter_mut().for_each(|part| part.sites = 3);
+    let Spread { near_ms, far_ms, parts } = Report::merge(parts).unwrap().spread.unwrap();
+    assert_eq!((near_ms.first.n, near_ms.last.n, far_ms.first.n), (0, 9000, 9000));
+    assert_near(near_ms.last.max, 1.0, 0.05);
+    assert_near(far_ms.first.p50, 41.2, 0.1);
+    // The slow edits are slow on one of the two far parts.
+    assert_near(far_ms.half.max, 45.0, 0.1);
+    assert_near(far_ms.most.max, 200.0, 0.3);
+    assert_eq!(parts.iter().map(|it| it.was_last).sum::<u64>(), 9000);
+    assert_eq!(Vec::from_iter(parts.iter().map(|it| it.within_ms.max > 150.0)), [false, false, true]);
+}
+
+#[test]
 fn an_hour_is_sampled_within_its_budget_and_drift_is_followed() {
     // 30 parts in a million make 108 ms in the hour.
     let parts =
