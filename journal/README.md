@@ -64,6 +64,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [One thread for an edit](one-thread-for-an-edit.md)
 - [One beat for a crowded machine](one-beat.md)
 - [What stands above the wire](what-stands-above-the-wire.md)
+- [Where the time goes](where-the-time-goes.md)
 - [What a packet costs](what-a-packet-costs.md)
 - [One cadence](one-cadence.md)
 - [Solving while behind](solving-while-behind.md)
