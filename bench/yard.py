@@ -30,6 +30,7 @@ class Machine:
     site: str
     host: str
     port: int
+    rack: str
 
 
 @dataclass
@@ -89,7 +90,8 @@ def plan(args: argparse.Namespace) -> None:
     for site, addresses in yard["machines"].items():
         for number, address in enumerate(addresses, 1):
             host, _, port = address.rpartition(":")
-            made.machines.append(Machine(f"{site}-{number}", site, host, int(port)))
+            rack = f"r{(number - 1) % yard.get('racks', len(addresses)) + 1}"
+            made.machines.append(Machine(f"{site}-{number}", site, host, int(port), rack))
     for group in yard["work"]:
         players = [cycle(group["players"][site]) for site in made.sites()]
         for _ in range(group["layouts"]):
@@ -106,7 +108,8 @@ def start(args: argparse.Namespace) -> None:
     for it in (machine for machine in yard.machines if machine.host == args.host):
         folder = Path(args.dir, it.name)
         words = ["machine", "join", f"{it.site}={it.host}:{it.port}", f"--name={it.name}", f"--dir={folder}"]
-        words += [f"--listen={args.listen}:{it.port}", *["--new"] * (it in yard.founders() and not folder.exists())]
+        words += [f"--rack={it.rack}", f"--listen={args.listen}:{it.port}"]
+        words += ["--new"] * (it in yard.founders() and not folder.exists())
         with Path(args.out, f"{it.name}.log").open("a") as log:
             machine = subprocess.Popen([args.loft, *words], stdin=subprocess.DEVNULL, stdout=log, stderr=log)
         print(it.name, machine.pid)
@@ -196,9 +199,8 @@ def report(args: argparse.Namespace) -> None:
     watches = {file.stem: Watch(**json.loads(file.read_text())) for file in Path(args.out).rglob("*.watch")}
     machines = [watches[host] for host in {it.host for it in yard.machines} & watches.keys()]
     describe("machines", machines)
-    describe("hosts of copies", [watches[host] for host in {it for work, _ in reports for it in work.hosts}])
     for work, found in reports[: args.explain]:
-        print(f"{work.layout}, p50 / p99:")
+        describe(f"hosts of the copies of {work.layout}", [watches[host] for host in set(work.hosts)])
         explain(found, work.hosts, machines, watches, len(yard.sites()))
     sys.exit(0 if is_right else 1)
 
