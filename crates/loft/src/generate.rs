@@ -39,7 +39,7 @@ struct LayoutArgs {
     #[arg(long)]
     constraints: Option<usize>,
     /// Leave out the heights, the specification's rows and the risers, which come on top of the shapes and constraints asked for.
-    /// A script is the same either way.
+    /// Give it to the script too, whose drags otherwise leave room for the specification's fittings.
     #[arg(long)]
     flat: bool,
     /// The layout's seed.

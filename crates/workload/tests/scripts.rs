@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use loft_authoring::Authoring;
 use loft_layout::{Layout, Request, Tuning, Value, Writer};
+use loft_piping::LayoutPiping;
 use loft_workload::script::{Options, Script};
 use loft_workload::ship::Ship;
 use serde_json::Value as Json;
@@ -125,4 +126,16 @@ fn laptops_away_clients_and_joiners_come_and_go_as_asked() {
     assert_eq!(comings(3), ["online 0", "offline 3000", "online 13000", "offline 23000", "online 33000"]);
     assert_eq!(stories[&4], ["offline 0", "edits", "online 36000"]);
     assert_eq!(stories[&5], ["join 12000", "edits"]);
+}
+
+#[test]
+fn a_script_leaves_no_problem_on_a_ship_with_a_specification() {
+    for seed in 1..4 {
+        let ship = Ship::generate(5000, Ship::usual_constraints(5000), seed).unwrap().with_specs(true);
+        let mut layout = import(&ship);
+        for line in lines(&ship, Options { seed, ..Options::new(6, 3000, 20) }).into_iter().filter(is_edit) {
+            _ = layout.author(writer(), 1, &loft_formats::parse_edit(&line.to_string()).unwrap());
+        }
+        assert_eq!(layout.problems(), [], "seed {seed}");
+    }
 }

@@ -39,7 +39,15 @@ fn a_ship_with_a_specification_has_no_problem_either() {
         let flat = Ship::generate(shapes, Ship::usual_constraints(shapes), seed).unwrap();
         let script = |ship| {
             let options = loft_workload::script::Options::new(6, 300, 2);
-            Vec::from_iter(loft_workload::script::Script::new(ship, options).unwrap())
+            let lines = loft_workload::script::Script::new(ship, options).unwrap();
+            // Only the drags towards and away from a header differ.
+            let is_across = |name: &str| name.ends_with(".y") || name.ends_with(".dy");
+            Vec::from_iter(lines.map(|line| {
+                let mut edit: serde_json::Value = serde_json::from_str(&line).unwrap();
+                let values = edit["values"].as_object_mut().into_iter().flatten();
+                values.filter(|it| is_across(it.0)).for_each(|it| *it.1 = 0.into());
+                edit
+            }))
         };
         assert!(script(&ship) == script(&flat));
         assert_eq!(problems(&ship), [""; 0]);

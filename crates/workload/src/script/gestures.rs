@@ -52,11 +52,19 @@ impl<'a> Gestures<'a> {
         let index = self.popular_unit();
         let (unit, axes) = (&self.ship.units[index], [Axis::X, Axis::Y]);
         let free = axes.into_iter().filter(|&axis| !unit.in_block[axis as usize]);
+        // A specification puts a tee and a reducer before a unit's valve, which leave that no room towards the header.
+        let ways = [None, self.ship.has_specs.then_some(unit.side)];
         match self.random.random_range(0..1000) {
-            0..200 => self.drag(now_us, free.map(|axis| Field::Low(axis).of(unit.handle)).collect(), 120),
-            200..240 => self.drag(now_us, axes.map(|axis| Field::Offset(axis).of(unit.tag)).into(), 100),
-            240..270 => self.drag(now_us, vec![Field::Offset(Axis::Y).of(unit.valve)], 80),
-            270..310 => self.drag(now_us, vec![Field::Size(Axis::X).of(unit.handle)], 80),
+            0..200 => self.drag(
+                now_us,
+                free.map(|axis| (Field::Low(axis).of(unit.handle), ways[axis as usize])).collect(),
+                120,
+            ),
+            200..240 => {
+                self.drag(now_us, axes.map(|axis| (Field::Offset(axis).of(unit.tag), None)).into(), 100)
+            }
+            240..270 => self.drag(now_us, vec![(Field::Offset(Axis::Y).of(unit.valve), ways[1])], 80),
+            270..310 => self.drag(now_us, vec![(Field::Size(Axis::X).of(unit.handle), None)], 80),
             310..410 => self.nudge(now_us, index),
             410..760 => self.relabel(now_us, index),
             760..850 => self.sketch(now_us, index),
@@ -134,8 +142,9 @@ impl<'a> Gestures<'a> {
         with_op("define", self.sheet().constraint_json(constraint))
     }
 
-    /// Half a second to two seconds at 30 to 60 Hz, ending up to `reach` from the generated values.
-    fn drag(&mut self, now_us: u64, terms: Vec<Term>, reach: i64) {
+    /// Half a second to two seconds at 30 to 60 Hz, ending up to `reach` from the generated values. A term with a sign
+    /// keeps to that side of its own.
+    fn drag(&mut self, now_us: u64, terms: Vec<(Term, Option<i64>)>, reach: i64) {
         let hertz = self.random.random_range(30..=60);
         let steps = self.random.random_range(hertz / 2..=hertz * 2);
         let client = self.people.anyone(&mut self.random, now_us, now_us + steps * SECOND_US / hertz);
@@ -145,7 +154,10 @@ impl<'a> Gestures<'a> {
             .collect();
         for step in 0..steps {
             let along = |end: &i64| end * (2 * step as i64 + 1 - steps as i64) / steps as i64;
-            let offsets: Vec<_> = terms.iter().copied().zip(ends.iter().map(along)).collect();
+            let offset = |(&(term, sign), by): (&(Term, Option<i64>), i64)| {
+                (term, sign.map_or(by, |sign| sign * (reach + by) / 2))
+            };
+            let offsets: Vec<_> = terms.iter().zip(ends.iter().map(along)).map(offset).collect();
             self.plan(now_us + step * SECOND_US / hertz, client, self.set(&offsets));
         }
     }

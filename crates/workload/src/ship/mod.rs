@@ -52,7 +52,7 @@ pub struct Ship {
     vented: Vec<usize>,
     seed: u64,
     attributes: usize,
-    has_specs: bool,
+    pub(crate) has_specs: bool,
 }
 
 /// A group whose drag changes a large part of the layout.

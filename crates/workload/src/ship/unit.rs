@@ -21,6 +21,8 @@ pub(crate) struct Unit {
     pub tag: usize,
     pub valve: usize,
     pub constraints: Range<usize>,
+    /// The sign of the way from its header to it.
+    pub side: i64,
     /// For each axis, whether the unit moves with a block, so that dragging it that way is a ripple.
     pub in_block: [bool; 2],
 }
@@ -77,7 +79,7 @@ impl Design {
         let (handle, tag) = draw(pen, riser, along, out);
         pen.bore = header_bore;
         let constraints = first_constraint..pen.sheet.constraints.len();
-        Unit { handle, tag, valve, constraints, in_block: [false; 2] }
+        Unit { handle, tag, valve, constraints, side: out.sign, in_block: [false; 2] }
     }
 }
 
