@@ -10,6 +10,7 @@ use loft_solver::{Attr, Con, in_range};
 use crate::contacts::EXACTLY;
 use crate::geometry::{Line, Point, distance};
 use crate::joints::Part;
+use crate::memo::recall;
 use crate::{OFFSETS, Plant, Problem, ProblemKind, Remedy};
 
 /// The fields of a pipe's start and end, by axis.
@@ -39,7 +40,9 @@ impl<'a> Plant<'a> {
     }
 
     pub(crate) fn line(self, pipe: u32) -> Option<Line> {
-        Some(Line([self.pair(pipe, &ENDS[0])?, self.pair(pipe, &ENDS[1])?]))
+        recall!(self, pipe, Option<Line>, || {
+            Some(Line([self.pair(pipe, &ENDS[0])?, self.pair(pipe, &ENDS[1])?]))
+        })
     }
 
     /// A branch or a fitting that has slid off the pipe that it is tied to.

@@ -7,6 +7,7 @@ use loft_solver::in_range;
 
 use crate::geometry::{Body, Line, Point, ROUNDING, grown};
 use crate::joints::Part;
+use crate::memo::recall;
 use crate::nearby::{Nearby, Sort};
 use crate::{EndView, Plant};
 
@@ -163,26 +164,30 @@ impl Fitting {
 impl Plant<'_> {
     /// The pipes that touch a fitting, and how, oldest first.
     pub(crate) fn contacts(self, index: &dyn Nearby, shape: u32) -> Vec<(u32, Contact)> {
-        let Some(body) = self.body(shape) else { return Vec::new() };
-        let tied = self.pipes_of(shape);
-        let is_declared_open = EndView { plant: self, part: Part::fitting(shape) }.is_declared();
-        let fitting = Fitting { body, flow: self.flow(shape, &tied), is_declared_open };
-        let near = self.within(index, grown(body.bounds, ROUNDING), Sort::Pipe);
-        let mut untied = self.at_height_of(shape, &tied, near.filter(|it| !tied.contains(it)).collect());
-        self.keep_level_with(shape, &tied, &mut untied);
-        let touching = untied.into_iter().chain(tied.iter().copied()).filter_map(|slot| {
-            let (line, is_tied) = (self.line(slot).filter(|it| it.length() > 0)?, tied.contains(&slot));
-            let held = [0, 1].map(|index| is_tied && self.is_joined_to(Part { shape: slot, index }, shape));
-            let is_along = fitting.flow.is_none_or(|axis| line.runs_along(axis));
-            let is_centred = body.offset_from(line) <= self.radius(slot) + ROUNDING;
-            let pipe = Pipe { slot, line, is_tied, held, is_along, is_centred };
-            fitting.contact(&pipe).map(|contact| (pipe, contact))
-        });
-        let mut touching = Vec::from_iter(touching);
-        touching.sort_unstable_by_key(|(pipe, _)| self.raw().shape_id(pipe.slot));
-        let own =
-            Vec::from_iter(touching.iter().filter(|it| matches!(it.1, Contact::Joint(_))).map(|it| &it.0));
-        touching.iter().map(|(pipe, alone)| (pipe.slot, fitting.among(&own, pipe, *alone))).collect()
+        recall!(self, shape, Vec<(u32, Contact)>, || {
+            let Some(body) = self.body(shape) else { return Vec::new() };
+            let tied = self.pipes_of(shape);
+            let is_declared_open = EndView { plant: self, part: Part::fitting(shape) }.is_declared();
+            let fitting = Fitting { body, flow: self.flow(shape, &tied), is_declared_open };
+            let near = self.within(index, grown(body.bounds, ROUNDING), Sort::Pipe);
+            let mut untied = self.at_height_of(shape, &tied, near.filter(|it| !tied.contains(it)).collect());
+            self.keep_level_with(shape, &tied, &mut untied);
+            let touching = untied.into_iter().chain(tied.iter().copied()).filter_map(|slot| {
+                let (line, is_tied) = (self.line(slot).filter(|it| it.length() > 0)?, tied.contains(&slot));
+                let held =
+                    [0, 1].map(|index| is_tied && self.is_joined_to(Part { shape: slot, index }, shape));
+                let is_along = fitting.flow.is_none_or(|axis| line.runs_along(axis));
+                let is_centred = body.offset_from(line) <= self.radius(slot) + ROUNDING;
+                let pipe = Pipe { slot, line, is_tied, held, is_along, is_centred };
+                fitting.contact(&pipe).map(|contact| (pipe, contact))
+            });
+            let mut touching = Vec::from_iter(touching);
+            touching.sort_unstable_by_key(|(pipe, _)| self.raw().shape_id(pipe.slot));
+            let own = Vec::from_iter(
+                touching.iter().filter(|it| matches!(it.1, Contact::Joint(_))).map(|it| &it.0),
+            );
+            touching.iter().map(|(pipe, alone)| (pipe.slot, fitting.among(&own, pipe, *alone))).collect()
+        })
     }
 
     /// The pipes that run inside a pipe, each with a place where it does. Any other that touches it ends on it or crosses it.

@@ -54,7 +54,7 @@ fn widened<'a>(layout: &'a Layout, mut shapes: Vec<ShapeView<'a>>, rounds: usize
 impl<'a> Fittings<'a> {
     /// Reads where all of a layout's piping is.
     pub fn of(layout: &'a Layout) -> Self {
-        Self { plant: Plant::of(layout), atlas: Atlas::of(layout), lacking: FxHashMap::default() }
+        Self { plant: Plant::searching(layout), atlas: Atlas::of(layout), lacking: FxHashMap::default() }
     }
 
     /// Adds a shape that the layout lacks. It does not count if the pipe has a fitting of its name.

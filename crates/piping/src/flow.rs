@@ -4,6 +4,7 @@ use loft_layout::raw::PIPE_KIND;
 
 use crate::astray::is_fitting;
 use crate::joints::Part;
+use crate::memo::recall;
 use crate::{MOUNTS, Plant};
 
 /// The attribute that says which way a valve, flange, pump or exchanger faces: one of [`FACINGS`].
@@ -18,11 +19,13 @@ pub const BENT_VALVES: [&str; 2] = ["angle", "three-way"];
 impl Plant<'_> {
     /// The pipes that a fitting is joined to, each once.
     pub(crate) fn pipes_of(self, fitting: u32) -> Vec<u32> {
-        let hosts = self.hosts(Part::fitting(fitting));
-        let mut pipes = Vec::from_iter(hosts.filter(|&host| self.raw().kind(host) == PIPE_KIND));
-        pipes.sort_unstable();
-        pipes.dedup();
-        pipes
+        recall!(self, fitting, Vec<u32>, || {
+            let hosts = self.hosts(Part::fitting(fitting));
+            let mut pipes = Vec::from_iter(hosts.filter(|&host| self.raw().kind(host) == PIPE_KIND));
+            pipes.sort_unstable();
+            pipes.dedup();
+            pipes
+        })
     }
 
     pub(crate) fn word_of(self, shape: u32, name: &str, words: &[&str]) -> Option<usize> {

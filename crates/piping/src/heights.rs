@@ -6,6 +6,7 @@ use loft_layout::{Attr, Field, Reading, Value, attribute_name, format_mm, parse_
 use crate::contacts::EXACTLY;
 use crate::geometry::{Point, ROUNDING};
 use crate::joints::Part;
+use crate::memo::recall;
 use crate::nearby::Nearby;
 use crate::space::{Run, Spot, rounded};
 use crate::{Plant, Problem, ProblemKind};
@@ -64,12 +65,14 @@ impl Plant<'_> {
 
     /// A pipe's centre line, unless one of its numbers is an error.
     pub(crate) fn run(self, pipe: u32) -> Option<Run> {
-        let line = self.line(pipe)?;
-        let end = |index: usize| {
-            let [x, y] = line.0[index];
-            Some([x, y, self.stated_height(Part { shape: pipe, index })?.unwrap_or(0)])
-        };
-        Some(Run([end(0)?, end(1)?]))
+        recall!(self, pipe, Option<Run>, || {
+            let line = self.line(pipe)?;
+            let end = |index: usize| {
+                let [x, y] = line.0[index];
+                Some([x, y, self.stated_height(Part { shape: pipe, index })?.unwrap_or(0)])
+            };
+            Some(Run([end(0)?, end(1)?]))
+        })
     }
 
     pub(crate) fn is_riser(self, pipe: u32) -> bool {

@@ -7,6 +7,7 @@ use loft_layout::raw::PIPE_KIND;
 
 use crate::astray::{ENDS, is_fitting};
 use crate::geometry::{Body, Point, ROUNDING, distance};
+use crate::memo::recall;
 use crate::{Plant, SEAT};
 
 static CORNER: [Field; 2] = [Field::X, Field::Y];
@@ -30,6 +31,11 @@ impl Part {
     /// The other end of its pipe.
     pub(crate) fn opposite(self) -> Self {
         Self { index: 1 - self.index, ..self }
+    }
+
+    /// One number for it and another shape. No layout has 2^30 slots.
+    fn with(self, other: u32) -> u64 {
+        u64::from(self.shape) << 34 | (self.index as u64) << 32 | u64::from(other)
     }
 
     fn position(self) -> &'static [Field; 2] {
@@ -136,7 +142,9 @@ impl Plant<'_> {
     }
 
     fn is_at(self, part: Part, host: u32) -> bool {
-        self.touches(part, host) && (!part.is_end() || self.is_held_by(part, host))
+        recall!(self, part.with(host), bool, || {
+            self.touches(part, host) && (!part.is_end() || self.is_held_by(part, host))
+        })
     }
 
     /// A fitting touches a pipe that it is on or that ends on it, and a shape that it meets and is not wholly inside.
@@ -158,9 +166,12 @@ impl Plant<'_> {
 
     /// A shape that is not a pipe, unless one of its numbers is an error.
     pub(crate) fn body(self, shape: u32) -> Option<Body> {
-        let (corner, size) = (self.pair(shape, &CORNER)?, self.pair(shape, &[Field::W, Field::H])?);
-        let bounds = [i64::min, i64::max].map(|pick| [0, 1].map(|axis| corner[axis] + pick(size[axis], 0)));
-        Some(Body { bounds, is_round: matches!(self.raw().kind(shape), "pump" | "ellipse") })
+        recall!(self, shape, Option<Body>, || {
+            let (corner, size) = (self.pair(shape, &CORNER)?, self.pair(shape, &[Field::W, Field::H])?);
+            let bounds =
+                [i64::min, i64::max].map(|pick| [0, 1].map(|axis| corner[axis] + pick(size[axis], 0)));
+            Some(Body { bounds, is_round: matches!(self.raw().kind(shape), "pump" | "ellipse") })
+        })
     }
 
     /// Where an end is, or the middle of a fitting.

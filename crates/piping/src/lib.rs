@@ -11,10 +11,12 @@ mod geometry;
 mod heights;
 mod joints;
 mod list;
+mod memo;
 mod nearby;
 mod order;
 mod overlaps;
 mod problem;
+mod reach;
 pub mod relations;
 mod reversal;
 mod rows;
@@ -24,6 +26,7 @@ mod shop;
 mod space;
 pub mod spec;
 mod tags;
+mod tree;
 mod twins;
 mod upgrade;
 mod values;
@@ -71,11 +74,13 @@ pub const SEAT: &str = "sits_at";
 #[derive(Clone, Copy)]
 struct Plant<'a> {
     layout: &'a Layout,
+    /// What its answers are [remembered](memo) under, unless that is 0.
+    stamp: u64,
 }
 
 impl<'a> Plant<'a> {
     fn of(layout: &'a Layout) -> Self {
-        Self { layout }
+        Self { layout, stamp: 0 }
     }
 
     fn raw(self) -> Raw<'a> {
@@ -91,6 +96,10 @@ impl<'a> Plant<'a> {
 pub trait LayoutPiping {
     /// Every problem, by kind and then oldest first, which is the same order on every copy.
     fn problems(&self) -> Vec<Problem>;
+
+    /// Some of those, in the same order: at least all that name a shape in one of some slots or a fitting that is joined to it,
+    /// and the breaches of its freezes.
+    fn problems_around(&self, slots: &[u32]) -> Vec<Problem>;
 
     /// How many parts the search for problems has, for a caller that must not be held up by all of it.
     fn problem_parts(&self) -> usize;
@@ -108,15 +117,17 @@ pub trait LayoutPiping {
 
 impl LayoutPiping for Layout {
     fn problems(&self) -> Vec<Problem> {
-        let (crew, mut found) = (loft_layout::Crew::for_items(self.shape_count()), Vec::new());
-        let atlas = Atlas::of(self);
-        crew.in_order(
-            0..self.problem_parts(),
-            |part| self.problems_in(&atlas, part),
-            |more| found.extend(more),
-        );
-        found.sort_by_cached_key(Problem::order);
-        found
+        Plant::searching(self).problems(&Atlas::of(self), |_| true)
+    }
+
+    fn problems_around(&self, slots: &[u32]) -> Vec<Problem> {
+        // So many would have most of the layout within reach.
+        if slots.len() > self.shape_count() / 4 {
+            return self.problems();
+        }
+        let index = Plant::of(self).all_surroundings();
+        let is_wanted = Plant::of(self).within_reach_of(&index, slots);
+        Plant::searching(self).problems(&index, |slot| is_wanted[slot as usize])
     }
 
     fn problem_parts(&self) -> usize {
@@ -124,7 +135,7 @@ impl LayoutPiping for Layout {
     }
 
     fn problems_in(&self, index: &dyn Nearby, part: usize) -> Vec<Problem> {
-        Plant::of(self).problems_in(index, part)
+        Plant::searching(self).problems_in(index, part, |_| true)
     }
 
     fn tags(&self) -> impl Iterator<Item = Cow<'_, str>> {

@@ -1,14 +1,16 @@
 //! The search for problems, part by part.
 
-use loft_layout::{Field, ShapeView};
+use loft_layout::{Crew, Field, ShapeView};
 use loft_solver::Con;
 
 use crate::relations::bounds::{formulas_of, is_outdated};
 use crate::spec::ROW_KIND;
-use crate::{CheckPiping, Nearby, Plant, Problem, ProblemKind};
+use crate::{CheckPiping, LayoutPiping, Nearby, Plant, Problem, ProblemKind};
 
 /// The shapes in one part of the search, which must fit in a frame beside other work.
 const PART_SLOTS: u32 = 128;
+/// So many parts are one job for a thread.
+const JOB_PARTS: usize = 8;
 
 /// The [part](crate::LayoutPiping::problems_in) that finds the problems whose first shape is in a slot.
 pub fn problem_part_of(slot: u32) -> usize {
@@ -33,7 +35,30 @@ fn may_have_begun_alike(one: ShapeView, other: ShapeView) -> bool {
 }
 
 impl Plant<'_> {
-    pub(crate) fn problems_in(self, index: &dyn Nearby, part: usize) -> Vec<Problem> {
+    /// The list, less the problems that would be found from shapes which are not wanted.
+    pub(crate) fn problems(
+        self,
+        index: &(dyn Nearby + Sync),
+        is_wanted: impl Fn(u32) -> bool + Sync,
+    ) -> Vec<Problem> {
+        let parts = self.layout.problem_parts();
+        let search = |first: usize| {
+            let job = first..parts.min(first + JOB_PARTS);
+            Vec::from_iter(job.flat_map(|part| self.problems_in(index, part, &is_wanted)))
+        };
+        let jobs = Vec::from_iter((0..parts).step_by(JOB_PARTS));
+        let found = Crew::for_items(self.layout.shape_count()).share(jobs, search);
+        let mut found = Vec::from_iter(found.into_iter().flatten());
+        found.sort_by_cached_key(Problem::order);
+        found
+    }
+
+    pub(crate) fn problems_in(
+        self,
+        index: &dyn Nearby,
+        part: usize,
+        is_wanted: impl Fn(u32) -> bool,
+    ) -> Vec<Problem> {
         let slots = part as u32 * PART_SLOTS..self.layout.shape_slots().min((part as u32 + 1) * PART_SLOTS);
         let freezes = self.layout.freezes().take_while(|_| part == 0);
         let breaches = freezes.flat_map(|freeze| [freeze.deletions(), freeze.disputes()]).flatten();
@@ -49,10 +74,9 @@ impl Plant<'_> {
         if part == 0 {
             found.extend(self.twin_names().into_iter().chain(self.shared_tags()));
         }
-        found.extend(self.twin_codes(slots.clone()));
-        slots
-            .filter(|&slot| self.layout.shape_at(slot).is_some())
-            .for_each(|shape| self.find_problems_of(index, shape, &mut found));
+        let shapes = slots.filter(|&slot| is_wanted(slot) && self.layout.shape_at(slot).is_some());
+        found.extend(self.twin_codes(shapes.clone()));
+        shapes.for_each(|shape| self.find_problems_of(index, shape, &mut found));
         found
     }
 

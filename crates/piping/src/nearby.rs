@@ -1,13 +1,15 @@
 //! Finding the piping in an area.
 
-use loft_layout::Layout;
 use loft_layout::raw::PIPE_KIND;
-use rstar::primitives::{GeomWithData, Rectangle};
-use rstar::{AABB, RTree};
+use loft_layout::{Crew, Layout};
 
 use crate::Plant;
 use crate::astray::is_fitting;
 use crate::geometry::Area;
+use crate::tree::{Tree, meet};
+
+/// So many slots are one job for a thread.
+const JOB_SLOTS: u32 = 8192;
 
 /// The two sorts of piping.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -25,28 +27,43 @@ pub trait Nearby {
 }
 
 /// An index of all of a layout's piping, as it is at one moment.
-pub(crate) struct Atlas([RTree<GeomWithData<Rectangle<[i64; 2]>, u32>>; 2]);
+pub(crate) struct Atlas([Tree; 2]);
 
 impl Atlas {
     pub fn of(layout: &Layout) -> Self {
-        let mut entries = [Vec::new(), Vec::new()];
-        for slot in layout.shapes().map(|shape| shape.slot()) {
-            if let Some((sort, [low, high])) = Plant::of(layout).extent(slot) {
-                entries[sort as usize].push(GeomWithData::new(Rectangle::from_corners(low, high), slot));
-            }
-        }
-        Self(entries.map(RTree::bulk_load))
+        let (plant, crew) = (Plant::of(layout), Crew::for_items(layout.shape_count()));
+        let extents = plant.gather(|slot| plant.extent(slot).map(|(sort, bounds)| (sort, (bounds, slot))));
+        let tree = |sort| Tree::of(&Vec::from_iter(extents.iter().filter(|it| it.0 == sort).map(|it| it.1)));
+        Self(crew.both(|| tree(Sort::Pipe), || tree(Sort::Fitting)).into())
     }
 }
 
 impl Nearby for Atlas {
-    fn near(&self, [low, high]: Area, sort: Sort) -> Box<dyn Iterator<Item = u32> + '_> {
-        let found = self.0[sort as usize].locate_in_envelope_intersecting(&AABB::from_corners(low, high));
-        Box::new(found.map(|entry| entry.data))
+    fn near(&self, area: Area, sort: Sort) -> Box<dyn Iterator<Item = u32> + '_> {
+        Box::new(self.0[sort as usize].meeting(area))
+    }
+}
+
+impl Nearby for Tree {
+    fn near(&self, area: Area, _: Sort) -> Box<dyn Iterator<Item = u32> + '_> {
+        Box::new(self.meeting(area))
     }
 }
 
 impl Plant<'_> {
+    /// What each shape gives, by slot. Many are shared among threads.
+    pub(crate) fn gather<T: Send>(self, give: impl Fn(u32) -> Option<T> + Sync) -> Vec<T> {
+        let (slots, mut all) = (self.layout.shape_slots(), Vec::new());
+        let job = |first: u32| {
+            let shapes =
+                (first..slots.min(first + JOB_SLOTS)).filter(|&it| self.layout.shape_at(it).is_some());
+            Vec::from_iter(shapes.filter_map(&give))
+        };
+        let jobs = (0..slots).step_by(JOB_SLOTS as usize);
+        Crew::for_items(self.layout.shape_count()).in_order(jobs, job, |more| all.extend(more));
+        all
+    }
+
     /// The sort and the bounds of a pipe or a fitting that is more than a point.
     pub(crate) fn extent(self, shape: u32) -> Option<(Sort, Area)> {
         let (sort, bounds) = match self.layout.shape_at(shape)?.kind() {
@@ -59,11 +76,8 @@ impl Plant<'_> {
 
     /// Just the shapes of a sort whose bounds meet an area, so that every index gives the same.
     pub(crate) fn within(self, index: &dyn Nearby, area: Area, sort: Sort) -> impl Iterator<Item = u32> {
-        let meets = move |[low, high]: Area| {
-            (0..2).all(|axis| low[axis] <= area[1][axis] && area[0][axis] <= high[axis])
-        };
         index
             .near(area, sort)
-            .filter(move |&it| self.extent(it).is_some_and(|it| it.0 == sort && meets(it.1)))
+            .filter(move |&it| self.extent(it).is_some_and(|it| it.0 == sort && meet(it.1, area)))
     }
 }

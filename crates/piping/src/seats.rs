@@ -8,6 +8,7 @@ use crate::Plant;
 use crate::astray::{ENDS, is_fitting};
 use crate::contacts::Contact;
 use crate::geometry::{ROUNDING, distance, grown};
+use crate::memo::recall;
 use crate::nearby::{Nearby, Sort};
 use crate::space::{Run, rounded};
 
@@ -70,32 +71,36 @@ impl Seat<'_> {
 impl<'a> Plant<'a> {
     /// The other shapes in the constraints on a pipe's ends, each once.
     pub(crate) fn tied_to_pipe(self, pipe: u32) -> Vec<u32> {
-        let positions = ENDS.as_flattened().iter().filter_map(|field| self.raw().attr(pipe, field));
-        // A seat names all four.
-        let mut ties = Vec::from_iter(positions.flat_map(|it| self.solver().constraints_at(it)));
-        ties.sort_unstable_by_key(|it| it.0);
-        ties.dedup();
-        let terms = ties.into_iter().flat_map(|it| self.solver().terms(it));
-        let mut shapes = Vec::from_iter(terms.map(|it| self.solver().owner(it)).filter(|&it| it != pipe));
-        shapes.sort_unstable();
-        shapes.dedup();
-        shapes
+        recall!(self, pipe, Vec<u32>, || {
+            let positions = ENDS.as_flattened().iter().filter_map(|field| self.raw().attr(pipe, field));
+            // A seat names all four.
+            let mut ties = Vec::from_iter(positions.flat_map(|it| self.solver().constraints_at(it)));
+            ties.sort_unstable_by_key(|it| it.0);
+            ties.dedup();
+            let terms = ties.into_iter().flat_map(|it| self.solver().terms(it));
+            let mut shapes = Vec::from_iter(terms.map(|it| self.solver().owner(it)).filter(|&it| it != pipe));
+            shapes.sort_unstable();
+            shapes.dedup();
+            shapes
+        })
     }
 
     /// The pipes that a fitting is or may be in, oldest first, with its place in each if that can be told.
     pub(crate) fn berths(self, index: &dyn Nearby, fitting: u32) -> Vec<(u32, Option<Berth>)> {
-        let berth = |(pipe, contact)| match contact {
-            Contact::Joint(drawn) => Some((pipe, self.run(pipe).map(|run| Berth::on(run, drawn)))),
-            Contact::Doubt(_) => Some((pipe, None)),
-            Contact::Crossing => None,
-        };
-        let mut berths = Vec::from_iter(self.contacts(index, fitting).into_iter().filter_map(berth));
-        if self.has_heights() && self.raw().kind(fitting) != "pump" {
-            berths.retain(|it| !self.is_riser(it.0));
-            berths.extend(self.berths_in_risers(index, fitting, !berths.is_empty()));
-            berths.sort_unstable_by_key(|it| self.raw().shape_id(it.0));
-        }
-        berths
+        recall!(self, fitting, Vec<(u32, Option<Berth>)>, || {
+            let berth = |(pipe, contact)| match contact {
+                Contact::Joint(drawn) => Some((pipe, self.run(pipe).map(|run| Berth::on(run, drawn)))),
+                Contact::Doubt(_) => Some((pipe, None)),
+                Contact::Crossing => None,
+            };
+            let mut berths = Vec::from_iter(self.contacts(index, fitting).into_iter().filter_map(berth));
+            if self.has_heights() && self.raw().kind(fitting) != "pump" {
+                berths.retain(|it| !self.is_riser(it.0));
+                berths.extend(self.berths_in_risers(index, fitting, !berths.is_empty()));
+                berths.sort_unstable_by_key(|it| self.raw().shape_id(it.0));
+            }
+            berths
+        })
     }
 
     /// A fitting is in a riser that it is tied to, and in one through its middle if it has no other pipe.

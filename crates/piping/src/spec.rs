@@ -142,6 +142,11 @@ impl<'a> Row<'a> {
         (row_id(spec, bore) == id).then_some(Self { shape, spec, bore })
     }
 
+    /// The same, of a shape that has been found to be the row for a bore.
+    pub(crate) fn known(shape: ShapeView<'a>, bore: i64) -> Option<Self> {
+        Some(Self { shape, spec: shape.given_name().strip_prefix("spec/")?.rsplit_once('/')?.0, bore })
+    }
+
     /// The rows for a bore, oldest first. There are several only after imports that had not heard of each other.
     pub(crate) fn all_for(layout: &'a Layout, spec: &str, bore: i64) -> Vec<Self> {
         let id = row_id(spec, bore);

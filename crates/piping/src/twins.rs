@@ -1,7 +1,6 @@
 //! Names and codes that look alike and are not the same. A query for one misses the other.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use loft_layout::{AttributeView, BLOCK_SLOTS, Cell, Field, ShapeView, places, stem_key, tidied};
 use rustc_hash::FxHashSet;
@@ -60,11 +59,9 @@ impl<'a> Plant<'a> {
     }
 
     /// One for each code of some shapes that has hidden marks, if another shape has been given the same without them.
-    pub(crate) fn twin_codes(self, slots: Range<u32>) -> Vec<Problem> {
+    pub(crate) fn twin_codes(self, shapes: impl Iterator<Item = u32>) -> Vec<Problem> {
         let mut marked = BTreeMap::<&str, Vec<(AttributeView, String)>>::new();
-        for (field, attr) in
-            slots.filter_map(|it| self.layout.shape_at(it)).flat_map(|it| self.raw().attrs(it.slot()))
-        {
+        for (field, attr) in shapes.flat_map(|it| self.raw().attrs(it)) {
             if matches!(field, Field::Part | Field::Text(_))
                 && let attribute = self.raw().attribute_view(attr)
                 && let Some(text) = attribute.text()

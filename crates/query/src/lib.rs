@@ -33,7 +33,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use loft_layout::{Field, Layout, ShapeView, name_key};
-use loft_piping::{Problem, with_their_fittings};
+use loft_piping::{LayoutPiping, Problem, with_their_fittings};
 use serde::{Deserialize, Serialize};
 
 pub use area::Area;
@@ -213,6 +213,17 @@ impl Query {
         let mut matchers = [Matcher::new(self, layout), Matcher::by_middles(self, layout)];
         let shapes = layout.shapes().filter(|shape| matchers.iter_mut().any(|it| it.matches(shape.slot())));
         with_their_fittings(layout, shapes.collect())
+    }
+
+    /// The layout's problems, [narrowed](Self::narrow). It searches only near the shapes that match.
+    pub fn problems(&self, layout: &Layout) -> Vec<Problem> {
+        let matchers = [Matcher::new(self, layout), Matcher::by_middles(self, layout)];
+        let mut slots = Vec::from_iter(matchers.into_iter().flat_map(Matcher::slots));
+        slots.sort_unstable();
+        slots.dedup();
+        let mut problems = layout.problems_around(&slots);
+        self.narrow(layout, &mut problems);
+        problems
     }
 
     /// Keeps the problems that concern a shape which matches, or which a bill of it counts.

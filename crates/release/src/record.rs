@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 use loft_exchange::{Absence, Imprint};
-use loft_layout::{Layout, ShapeView};
+use loft_layout::{Crew, Layout, ShapeView};
 use loft_piping::{LayoutPiping, Problem};
 use loft_query::Query;
 use serde::{Deserialize, Serialize};
@@ -113,14 +113,23 @@ pub struct Contents {
 impl Contents {
     /// Works them out.
     pub fn of(layout: &Layout) -> Self {
-        Self {
-            digest: Digest::of_export(layout),
-            state: Digest(layout.digest()),
+        Self::with_problems(layout).0
+    }
+
+    /// The same, and the problems that they count.
+    pub fn with_problems(layout: &Layout) -> (Self, Vec<Problem>) {
+        let digests = || (Digest::of_export(layout), Digest(layout.digest()));
+        let ((digest, state), problems) =
+            Crew::for_items(layout.shape_count()).both(digests, || layout.problems());
+        let contents = Self {
+            digest,
+            state,
             shapes: layout.shape_count(),
             constraints: layout.constraints().filter(|constraint| constraint.output().is_some()).count(),
             checks: layout.check_count(),
-            problems: layout.problems().len(),
-        }
+            problems: problems.len(),
+        };
+        (contents, problems)
     }
 
     /// Those of a part of the same layout, which has so many problems.
@@ -144,9 +153,7 @@ impl Contents {
 
 /// The problems that stand in the way of releasing a part of a layout, or else all of it.
 pub fn problems_of(layout: &Layout, part: Option<&Query>) -> Vec<Problem> {
-    let mut problems = layout.problems();
-    part.inspect(|part| part.narrow(layout, &mut problems));
-    problems
+    part.map_or_else(|| layout.problems(), |part| part.problems(layout))
 }
 
 /// Checks that a query is short enough for a record.

@@ -75,6 +75,17 @@ impl Desk {
         assert_eq!(self.host.layout.digest(), other.host.layout.digest());
     }
 
+    /// Checks that each problem is found by a search around any one of its shapes.
+    pub fn check_reach(&self) {
+        let layout = &self.host.layout;
+        for problem in loft_piping::LayoutPiping::problems(layout) {
+            for shape in problem.shapes.iter().filter_map(|name| layout.shape(name)) {
+                let found = loft_piping::LayoutPiping::problems_around(layout, &[shape.slot()]);
+                assert!(found.contains(&problem), "{problem:?} is out of the reach of {}", shape.name());
+            }
+        }
+    }
+
     /// The own work that has been lost since this was last asked.
     pub fn losses(&mut self) -> Vec<Entry> {
         let changes = self.host.lost.look(&mut self.host.layout, usize::MAX).into_iter();

@@ -403,6 +403,7 @@ fn either_a_problem_is_listed_or_pieces_fittings_and_gaps_add_up_to_the_centre_l
             desk.call("setSpec", json!({"typed": "S"}));
             desk.leave_open();
             desk.judge();
+            desk.check_reach();
             let problems = desk.host.layout.problems();
             let listed = Vec::from_iter(desk.listed().iter().map(|it| it["name"].clone()));
             assert_eq!(listed, Vec::from_iter(problems.iter().map(|it| it.name())), "seed {seed}");

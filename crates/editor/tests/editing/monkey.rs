@@ -109,6 +109,7 @@ fn no_sequence_of_calls_panics_or_parts_two_copies() {
             }
         }
         ana.exchange(&mut ben);
+        ana.check_reach();
         assert_eq!(ana.host.layout.self_check(), Ok(()), "seed {seed}");
     }
 }

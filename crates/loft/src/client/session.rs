@@ -332,7 +332,8 @@ impl Session {
             Ok(Command::Find(query)) => event::found(&self.shown(), &query, id),
             Ok(Command::Problems(query)) => {
                 let layout = &*self.shown();
-                event::problems_of(layout, layout.problems(), query.as_ref(), usize::MAX, id)
+                let found = query.as_ref().map_or_else(|| layout.problems(), |it| it.problems(layout));
+                event::problems_of(layout, found, query.as_ref(), usize::MAX, id)
             }
             Ok(Command::Export(path, query)) => {
                 let write = |file: &File| match &query {

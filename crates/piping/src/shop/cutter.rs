@@ -5,6 +5,7 @@ use loft_solver::in_range;
 
 use super::{Cutting, Derived, Form, Item, SHORTEST_PIECE, Stretch};
 use crate::geometry::ROUNDING;
+use crate::memo::recall;
 use crate::nearby::Nearby;
 use crate::seats::{Seat, centred};
 use crate::space::Run;
@@ -145,16 +146,26 @@ impl<'a> Plant<'a> {
 
     /// The row of a pipe, if it has a specification. A fault is that of the pipe which `asks`.
     pub(crate) fn row_of(self, pipe: u32, asks: u32) -> Result<Option<Row<'a>>, Fault> {
-        let Some(spec) = self.layout.shape_at(pipe).and_then(spec_of) else { return Ok(None) };
-        let bore = self.bore(pipe).ok_or(None)?;
-        let rows = Row::all_for(self.layout, &spec, bore);
-        let cause = match rows[..] {
-            [] => "no specification of that name has a row for that bore",
-            [row, ref twins @ ..] if twins.iter().all(|it| it.cells() == row.cells()) => {
-                return Ok(Some(row));
+        let spec = || self.layout.shape_at(pipe).and_then(spec_of);
+        let found = recall!(self, pipe, Option<Result<(u32, i64), Option<&'static str>>>, || {
+            let spec = spec()?;
+            let Some(bore) = self.bore(pipe) else { return Some(Err(None)) };
+            Some(match Row::all_for(self.layout, &spec, bore)[..] {
+                [] => Err(Some("no specification of that name has a row for that bore")),
+                [row, ref twins @ ..] if twins.iter().all(|it| it.cells() == row.cells()) => {
+                    Ok((row.shape.slot(), bore))
+                }
+                _ => Err(Some("that has been imported twice, with different figures: import it again")),
+            })
+        });
+        let cause = match found {
+            None => return Ok(None),
+            Some(Ok((row, bore))) => {
+                return Ok(self.layout.shape_at(row).and_then(|it| Row::known(it, bore)));
             }
-            _ => "that has been imported twice, with different figures: import it again",
+            Some(Err(cause)) => cause.ok_or(None)?,
         };
+        let (spec, bore) = spec().zip(self.bore(pipe)).ok_or(None)?;
         let name = self.raw().shape_name(pipe);
         let message = format!("{name} is of “{spec:.80}” at bore {}, and {cause}", format_mm(bore));
         Err(self.fault(ProblemKind::Spec, asks, &[pipe], message))
