@@ -625,6 +625,7 @@ paths:
         - { name: format, in: query, schema: { enum: [jsonl, svg, dxf, drawio, csv, pdf, pcf, spools], default: jsonl } }
         - { name: paper, in: query, description: The size of PDF sheets., schema: { enum: [A0, A1, A2, A3, A4], default: A3 } }
         - { name: scale, in: query, description: "Their scale, such as `1:50`.", schema: { type: string } }
+        - { name: own_font, in: query, description: "Use only the built-in font, so that they are the same from any machine.", schema: { type: boolean, default: false } }
         - { name: title, in: query, description: Their title. The default is the layout's name., schema: { type: string } }
         - $ref: "#/components/parameters/where"
         - name: region
@@ -646,6 +647,7 @@ paths:
             Loft-Left-Out:
               description: How many shapes a drawing leaves out, since their place or size is an error.
               schema: { type: integer }
+            Loft-Note: { description: "A sentence about a name in the query that is perhaps misspelt.", schema: { type: string } }
             Loft-Without: { description: "The sites that it lacks, since when, and the unseen work that it leaves out.", schema: { type: string } }
             Loft-Shortfall: { description: "What else it lacks, if anything.", schema: { type: string } }
           content:
@@ -997,6 +999,7 @@ paths:
         - { name: format, in: query, schema: { enum: [jsonl, svg, dxf, drawio, csv, pdf, pcf, spools], default: jsonl } }
         - { name: paper, in: query, description: The size of PDF sheets., schema: { enum: [A0, A1, A2, A3, A4], default: A3 } }
         - { name: scale, in: query, description: "Their scale, such as `1:50`.", schema: { type: string } }
+        - { name: own_font, in: query, description: "Use only the built-in font, so that they are the same from any machine.", schema: { type: boolean, default: false } }
         - { name: title, in: query, description: Their title. The default is the layout's name., schema: { type: string } }
         - $ref: "#/components/parameters/where"
         - { name: region, in: query, description: "Two opposite corners, as `X1,Y1,X2,Y2`.", schema: { type: string } }

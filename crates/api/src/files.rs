@@ -3,7 +3,7 @@
 //! A file in transit waits in a temporary file, so a slow caller holds neither memory nor anyone's turn. One file at
 //! a time is converted, and only its edit stays in memory while that waits to be saved and judged.
 
-use std::io::{self, Seek};
+use std::io::{self, BufRead, BufReader, Seek};
 use std::str::FromStr;
 
 use axum::body::Body;
@@ -12,6 +12,7 @@ use axum::http::header::{CONTENT_DISPOSITION, CONTENT_LENGTH, CONTENT_TYPE};
 use axum::http::{HeaderMap, HeaderName, StatusCode};
 use axum::response::{IntoResponse, Response};
 use futures_util::StreamExt;
+use futures_util::future::try_join;
 use loft_access::Role;
 use loft_exchange::{
     Bill, Caveat, Choices, ExportOptions, Exported, Format, ImportOptions, Incoming, Report, Shortfall, Stock,
@@ -40,6 +41,8 @@ const MOST_CHANGES_LISTED: usize = 10_000;
 /// Of all the edits that wait.
 const WAITING_BYTES: usize = 128 << 20;
 
+const WRITING: &str = "the file to be written and checked";
+
 static IMPORT_TURN: Semaphore = Semaphore::const_new(1);
 static WAITING_ROOM: Semaphore = Semaphore::const_new(WAITING_BYTES);
 
@@ -49,12 +52,13 @@ fn take<T: FromStr<Err = String>>(call: &mut Call, name: &str) -> Result<Option<
     parsed.transpose().map_err(|cause| Problem::malformed(format!("{name}: {cause}")))
 }
 
-/// Takes `title`, `paper` and `scale`.
+/// Takes `title`, `paper`, `scale` and `own_font`.
 pub fn take_export_options(call: &mut Call, layout: String) -> Result<ExportOptions, Problem> {
     Ok(ExportOptions {
         title: call.take_text("title")?.unwrap_or(layout),
         paper: take(call, "paper")?.unwrap_or_default(),
         scale: take(call, "scale")?,
+        has_own_font_only: call.take_flag("own_font")?,
         ..ExportOptions::default()
     })
 }
@@ -113,6 +117,21 @@ impl Download {
         })
     }
 
+    /// Itself, if the other would be the same answer.
+    fn if_equal_to(mut self, other: Self) -> io::Result<Option<Self>> {
+        let mut files = [&self, &other].map(|it| BufReader::with_capacity(1 << 16, &it.file));
+        let mut is_same = (self.size_bytes, &self.exported) == (other.size_bytes, &other.exported);
+        while is_same
+            && let [ours, theirs] = &mut files
+            && !ours.fill_buf()?.is_empty()
+        {
+            let length = theirs.fill_buf()?.len().min(ours.buffer().len());
+            is_same = length > 0 && ours.buffer()[..length] == theirs.buffer()[..length];
+            files.iter_mut().for_each(|it| it.consume(length));
+        }
+        self.file.rewind().map(|()| is_same.then_some(self))
+    }
+
     /// The answer, as a file whose name starts with `stem`.
     pub fn send(self, stem: &str) -> Response {
         let headers = [
@@ -139,10 +158,50 @@ fn body_of(file: std::fs::File) -> Body {
 pub async fn export(State(live): State<Live>, mut call: Call) -> Result<Response, Problem> {
     let (format, query) = (take(&mut call, "format")?.unwrap_or(Format::Jsonl), call.take_part()?);
     let options = take_export_options(&mut call, live.host.name())?;
-    let write = move |layout: &mut Layout, absence| {
-        Download::of(layout, format, query.as_ref(), &ExportOptions { absence, ..options })
+    // At a scale of its own, any part may take thousands of sheets.
+    let part = query.clone().filter(|_| options.scale.is_none());
+    let write = move |layout: &Layout, absence| {
+        let mut file = Download::of(layout, format, query.as_ref(), &ExportOptions { absence, ..options })?;
+        file.exported.note = query.and_then(|it| it.doubt(layout));
+        Ok(file)
     };
-    Ok(layout_for_export(&live, &mut call, write).await??.send("layout"))
+    let file = match part {
+        Some(part) => paper_of_a_part(&live, &mut call, part, write).await?,
+        None => layout_for_export(&live, &mut call, |layout, absence| write(layout, absence)).await??,
+    };
+    Ok(file.send("layout"))
+}
+
+/// As [`layout_for_export`], for a part's file. A small one costs less to write twice than the layout does to check.
+///
+/// That check holds the settled layout against the live one. If both give the same file, no damage to either is in it.
+pub async fn paper_of_a_part(
+    live: &Live,
+    call: &mut Call,
+    part: Query,
+    write: impl FnOnce(&Layout, Option<Caveat>) -> Result<Download, Problem> + Clone + Send + Sync + 'static,
+) -> Result<Download, Problem> {
+    let basis = catch_up_settled(live, call, true).await?;
+    call.allow_for_layout(live).await?;
+    let from = |basis| {
+        let write = write.clone();
+        live.read_small_part(basis, Some(part.clone()), |layout| write(layout, None))
+    };
+    let writing = async {
+        if basis != Basis::Settled {
+            if let Some(file) = from(&basis).await? {
+                return file;
+            }
+        } else if let (Some(Ok(settled)), Some(Ok(other))) =
+            try_join(from(&basis), from(&Basis::Live)).await?
+            && let Ok(Ok(Some(file))) = tokio::task::spawn_blocking(|| settled.if_equal_to(other)).await
+        {
+            return Ok(file);
+        }
+        let write = write.clone();
+        with_export(live, &basis, |layout, absence| write(layout, absence)).await?
+    };
+    in_time_on(live, call, WRITING, writing).await
 }
 
 /// Works on a copy of the settled layout that has all that any site has saved and is checked, unless the call says not to wait.
@@ -154,7 +213,7 @@ pub async fn layout_for_export<T: Send + 'static>(
 ) -> Result<T, Problem> {
     let basis = catch_up_settled(live, call, true).await?;
     call.allow_for_layout(live).await?;
-    in_time_on(live, call, "the file to be written and checked", with_export(live, &basis, write)).await
+    in_time_on(live, call, WRITING, with_export(live, &basis, write)).await
 }
 
 async fn with_export<T: Send + 'static>(

@@ -31,7 +31,7 @@ mod writers;
 pub use attempts::IMPORTS_KEY;
 pub use call::Call;
 pub use draft::{Draft, Seal};
-pub use files::{Download, layout_for_export, take_export_options};
+pub use files::{Download, layout_for_export, paper_of_a_part, take_export_options};
 pub use host::{Goal, Host, Link, Moment, Update, Visit};
 pub use live::Live;
 pub use loft_authoring::{LOOK_INTERVAL_US, Sweeper};

@@ -268,6 +268,11 @@ impl Bill {
         Ok(Exported { shapes: counted, left_out: Vec::new(), shortfall, note })
     }
 
+    /// Which shapes it counts, unless it counts all.
+    pub fn query(&self) -> Option<&Query> {
+        self.query.as_ref()
+    }
+
     fn spools(&self, stock: &Stock, shapes: Vec<ShapeView>, mut output: impl Write) -> io::Result<Exported> {
         let (count, making) = (shapes.len(), Making::of(stock.layout, shapes, &self.lacks));
         let [name, digest] = IMPRINTS[0];

@@ -96,6 +96,9 @@ pub fn run(mut args: Args) -> Result<ExitCode> {
         (layout, args.output.lacks) = layout_from(&args.from)?;
         return args.output.write(&layout);
     }
+    if args.output.part.query().is_some() && run_at_server(&mut args)? {
+        return Ok(ExitCode::SUCCESS);
+    }
     if !args.without.sites.is_empty() {
         return run_without(args);
     }
@@ -107,15 +110,56 @@ pub fn run(mut args: Args) -> Result<ExitCode> {
         runtime.block_on(args.output.entitle(&cluster))?;
         return args.output.write(client.layout());
     }
+    let at_once = async {
+        let remote = Remote::open(cluster.clone(), Some(site.into())).await?;
+        anyhow::Ok(remote.call(|node| node.get("snapshot")).await?.bytes().await?)
+    };
     let fetching = async {
-        let mut client = Client::open(&cluster, site, Options::default()).await?;
-        args.output.entitle(&cluster).await?;
-        client.checked_layout().await
+        // A copy costs as much again, but waits out any failure.
+        let layout = match at_once.await {
+            Ok(snapshot) => Layout::load(&snapshot)?,
+            Err(_) => Client::open(&cluster, site, Options::default()).await?.checked_layout().await?,
+        };
+        args.output.entitle(&cluster).await.map(|()| layout)
     };
     let remote = Remote::open(cluster.clone(), Some(site.into()));
     let layout = runtime.block_on(args.without.explaining_by(async { remote.await.ok() }, fetching))?;
     drop(runtime);
     args.output.write(&layout)
+}
+
+/// Has a server write a part, which spares fetching the whole layout. Says whether that has given the file. If the server
+/// cannot, or its file lacks anything, the whole layout is needed to say why, or to try this machine's fonts.
+#[tokio::main]
+async fn run_at_server(Args { cluster, site, output, no_sync, without, .. }: &mut Args) -> Result<bool> {
+    let asking = async {
+        let remote = Target::new(cluster.clone(), site.clone()).open_without(without).await?;
+        output.entitle(remote.cluster()).await?;
+        let query = [
+            ("format", Some(output.format()?.name().into())),
+            ("where", output.part.query.as_ref().map(ToString::to_string)),
+            ("region", output.part.region.map(|it| it.to_string())),
+            ("title", Some(output.title.clone().unwrap_or_default())),
+            ("paper", Some(output.paper.to_string())),
+            ("scale", output.scale.map(|it| it.to_string())),
+            ("own_font", Some("true".into())),
+            ("sync", Some((!*no_sync).to_string())),
+        ];
+        let asking = remote.call(|node| node.get("export").query(&query).query(&without.query()));
+        let answer = if *no_sync { asking.await } else { without.explaining(&remote, asking).await }?;
+        anyhow::Ok((answer.headers().clone(), caveat_in(&answer), answer.bytes().await?))
+    };
+    let Ok((headers, absence, file)) = asking.await else { return Ok(false) };
+    let header = |name| headers.get(name).map(|it| String::from_utf8_lossy(it.as_bytes()));
+    let is_none = |name| header(name).is_some_and(|count| count == "0");
+    if is_none("loft-shapes") || !is_none("loft-left-out") || header(Shortfall::HEADER).is_some() {
+        return Ok(false);
+    }
+    if write_to(output.output.as_deref(), |output| output.write_all(&file))?.is_some() {
+        absence.inspect(|absence| eprintln!("loft: made {absence}"));
+        header(Exported::NOTE_HEADER).inspect(|note| eprintln!("loft: {note}"));
+    }
+    Ok(true)
 }
 
 #[tokio::main]

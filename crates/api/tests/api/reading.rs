@@ -34,3 +34,24 @@ async fn a_read_that_syncs_shows_no_value_that_is_not_settled() {
     let snapshot = Layout::load(&read("snapshot").await).unwrap();
     assert_eq!(Some(snapshot.digest()), server.script().trailing.as_ref().map(Layout::digest));
 }
+
+#[tokio::test]
+async fn a_parts_file_needs_a_check_of_the_whole_layout_unless_the_live_one_gives_the_same() {
+    let server = Scripted::default();
+    for edit in [
+        r#"{"op":"create","shape":"A","kind":"box","label":"settled"}"#,
+        r#"{"op":"create","shape":"B","kind":"box","label":"settled"}"#,
+        r#"{"op":"set","values":{"A.label":"passing"}}"#,
+    ] {
+        let (script, request) = (&mut *server.script(), loft_formats::parse_edit(edit).unwrap());
+        script.trailing = Some(script.layout.clone());
+        script.layout.author(Writer::from_random(1), 1, &request).unwrap();
+    }
+    for (query, checks) in [("format=csv&where=id=B", 0), ("where=id=B", 0), ("where=id=A", 1), ("", 1)] {
+        server.script().lines = [ToCopy::CaughtUp].into();
+        let response = server.routes(Router::new()).ask(SECRET, &format!("GET export?{query}"), "").await;
+        let file = axum::body::to_bytes(response.into_body(), usize::MAX).await.unwrap();
+        assert!(str::from_utf8(&file).is_ok_and(|it| it.contains("settled") && !it.contains("passing")));
+        assert_eq!(std::mem::take(&mut server.script().vouchings), checks, "{query}");
+    }
+}

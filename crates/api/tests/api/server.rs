@@ -46,6 +46,8 @@ pub struct Script {
     pub time_us: u64,
     /// Whether, once it has been sent an edit, the arbiter makes changes and its answers come too late.
     pub has_late_arbiter: bool,
+    /// How often it has checked its whole layout.
+    pub vouchings: usize,
 }
 
 pub fn reached(edit: &Edit) -> ToCopy {
@@ -157,6 +159,7 @@ impl Host for Scripted {
     }
 
     fn vouch(&self) -> BoxFuture<'_, Result<bool, Problem>> {
+        self.script().vouchings += 1;
         Box::pin(async { Ok(true) })
     }
 

@@ -214,6 +214,8 @@ pub struct ExportOptions {
     pub paper: Paper,
     /// Their scale, unless it is to be chosen.
     pub scale: Option<Reduction>,
+    /// Whether they do without the machine's fonts, and so are the same on any.
+    pub has_own_font_only: bool,
     /// The fittings that the layout's own files lacked.
     pub lacks: Vec<Lack>,
 }

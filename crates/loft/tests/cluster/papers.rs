@@ -113,3 +113,39 @@ fn a_specification_is_imported_released_and_frozen_with_the_pipes_that_it_cuts()
     assert!(String::from_utf8_lossy(&refused.stderr).contains("thaw that"), "{refused:?}");
     assert!(run(&["turn-on", "heights"]).starts_with("heights count"));
 }
+
+/// With `--from`, the command has the whole layout, and writes the part itself.
+#[test]
+fn a_part_that_the_server_writes_is_what_the_command_would_have() {
+    let cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    let (whole, sample) =
+        (cluster.dir().join("whole.jsonl"), loft().args(["generate", "layout", "--shapes=600"]).output());
+    std::fs::write(&whole, sample.unwrap().stdout).unwrap();
+    assert!(
+        loft().arg("import").arg(&whole).arg("--cluster").arg(cluster.path()).status().unwrap().success()
+    );
+    // A list in CSV has its shapes' identities, which differ between two imports.
+    for format in ["jsonl", "svg", "dxf", "drawio", "pdf", "pcf", "spools"] {
+        for part in [
+            &["--where=bore=100 or colour=red", "--title=T"][..],
+            &["--region=0,0,9000,9000", "--where=kind!=text", "--paper=A4", "--scale=1:40", "--title=配管"],
+            &["--where=id=none", "--title=T"],
+        ] {
+            let outcome = |option, path| {
+                let output = loft()
+                    .args(["export", "--format", format, option])
+                    .arg(path)
+                    .args(part)
+                    .output()
+                    .unwrap();
+                let said = String::from_utf8(output.stderr).unwrap();
+                let said =
+                    Vec::from_iter(said.lines().filter(|it| it.starts_with("loft: ")).map(String::from));
+                (output.status.code(), said, output.stdout)
+            };
+            let (given, own) =
+                (outcome("--cluster", cluster.path().to_owned()), outcome("--from", whole.clone()));
+            assert!(given == own, "{format} {part:?}: {:?}, and not {:?}", given.1, own.1);
+        }
+    }
+}

@@ -6,7 +6,7 @@ use axum::Router;
 use axum::extract::State;
 use axum::response::Response;
 use axum::routing::get;
-use loft_api::{Call, Download, Problem, layout_for_export};
+use loft_api::{Call, Download, Problem, layout_for_export, paper_of_a_part};
 use loft_exchange::{Bill, Caveat, Listing, Stock};
 use loft_layout::Layout;
 use loft_release::Release;
@@ -77,6 +77,12 @@ async fn list(
 ) -> Result<Response, Problem> {
     let release = call.take_text("release")?;
     let (source, turn) = match &release {
+        None if let Some(part) = bill.query().filter(|_| since.is_none()).cloned() => {
+            let write = move |layout: &Layout, absence| {
+                Download::of_bill(&bill, &Stock { layout, absence, release: None, part: None }, None)
+            };
+            return Ok(paper_of_a_part(&crate::live::of(&node), &mut call, part, write).await?.send(stem));
+        }
         Some(name) => {
             catch_up(&node, &mut call).await?;
             let turn = layout_turn(&node).await;

@@ -2,6 +2,7 @@
 //!
 //! 1. It waits until it has all that any site had saved, and until a cut takes all that in.
 //! 2. It makes a point, after that cut, once it can see no problem that is not accepted. A drag's problems pass by themselves.
+//!    For the whole layout it looks first only if problems have just stopped one.
 //! 3. It waits until a majority of every site have found the same there or at one later point, and have it on disk.
 //! 4. It writes the name in the register, unless that has it already. If the point has such a problem, it starts again at 2.
 //!
@@ -13,6 +14,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::http::StatusCode;
@@ -66,15 +68,20 @@ pub(super) async fn make(
     let (mut listings, deadline) = (node.listing.subscribe(), Instant::now() + LULL_PATIENCE);
     let mut vigil = Vigil::until(deadline);
     for attempt in 1..=ATTEMPTS {
-        lull(node, part.as_ref(), accept, &mut vigil).await?;
+        // A look at the whole layout costs about as much as the point that it might spare.
+        if part.is_some() || attempt > 1 || node.past.has_met_problems.load(Relaxed) {
+            lull(node, part.as_ref(), accept, &mut vigil).await?;
+        }
         let listing = listings.borrow_and_update().clone();
         let (roster, version) = (&listing.roster, listing.roster.version);
         let (time, contents) = tokio::select! {
             found = find(node, roster, without) => found?,
             _ = listings.wait_for(|it| it.roster.version != version) => continue,
         };
+        let examined = node.past.points.take_problems(contents.state);
         let (contents, problems, doubt) = match part.clone() {
             None if contents.problems == 0 => (contents, Vec::new(), None),
+            None if let Some(problems) = examined => (contents, problems, None),
             part => {
                 with_stored(node, contents.state, move |layout| {
                     let problems = survey(layout, part.as_ref())?;
@@ -86,7 +93,11 @@ pub(super) async fn make(
                 .await??
             }
         };
-        let accepted = match loft_release::accept(problems, accept) {
+        let accepted = loft_release::accept(problems, accept);
+        if part.is_none() {
+            node.past.has_met_problems.store(accepted.is_err(), Relaxed);
+        }
+        let accepted = match accepted {
             Err(_) if attempt < ATTEMPTS && Instant::now() < deadline => continue,
             outcome => outcome.map_err(unaccepted)?,
         };

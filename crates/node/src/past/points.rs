@@ -5,20 +5,25 @@
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use loft_layout::Layout;
-use loft_release::Contents;
+use loft_piping::Problem;
+use loft_release::{Contents, Digest};
 use loft_server::{Finding, Interim, Point, Worker};
 use tokio::sync::Notify;
 
-use super::aside;
+use super::{MAKING_TURNS, aside};
 use crate::inbox::Input;
 use crate::process::Node;
 
 /// A state that has yet to be solved.
 type State = Box<dyn FnOnce() -> Layout + Send>;
 
-/// By kind.
 #[derive(Default)]
-pub struct Points([Arc<Newest>; 2]);
+pub struct Points {
+    /// By kind.
+    newest: [Arc<Newest>; 2],
+    /// The last state that was examined while this server led a release, with its problems.
+    examined: Mutex<Option<(Digest, Vec<Problem>)>>,
+}
 
 #[derive(Default)]
 struct Newest {
@@ -28,9 +33,18 @@ struct Newest {
 }
 
 impl Points {
+    /// A state's problems, if this server has just found them.
+    pub(super) fn take_problems(&self, state: Digest) -> Option<Vec<Problem>> {
+        self.examined().take_if(|it| it.0 == state).map(|it| it.1)
+    }
+
+    fn examined(&self) -> MutexGuard<'_, Option<(Digest, Vec<Problem>)>> {
+        self.examined.lock().expect("a panic ends the process")
+    }
+
     /// Has a trailing copy's worker hand over its points.
     pub fn watch(&self, worker: &mut Worker) {
-        let [settled, interims] = self.0.clone();
+        let [settled, interims] = self.newest.clone();
         worker.watch_points(move |layout, ruling| {
             settled.replace(ruling, || {
                 let layout = layout.clone();
@@ -68,21 +82,24 @@ impl Newest {
 
 pub(super) async fn examine_points(node: Arc<Node>, point: Point) {
     loop {
-        let (ruling, state) = node.past.points.0[point as usize].next().await;
+        let (ruling, state) = node.past.points.newest[point as usize].next().await;
         let Ok(stores) = node.past.stores() else { continue };
         let finding = aside::light(move || {
             let mut layout = state();
             layout.solve();
-            let contents = Contents::of(&layout);
+            let (contents, problems) = Contents::with_problems(&layout);
             let disk_problem =
                 stores.vault.keep(contents.state, &layout).err().map(|error| error.to_string());
-            Finding {
+            let finding = Finding {
                 ruling,
                 contents: serde_json::to_vec(&contents).expect("it is plain data").into(),
                 disk_problem,
-            }
+            };
+            (finding, (contents.state, problems))
         });
-        let finding = finding.await;
+        let (finding, examined) = finding.await;
+        let is_leading = node.past.making_turns.available_permits() < MAKING_TURNS;
+        *node.past.points.examined() = is_leading.then_some(examined);
         node.send(Input::Inspect(Box::new(move |server| server.handle_finding(point, finding))));
     }
 }

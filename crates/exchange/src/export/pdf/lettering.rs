@@ -33,9 +33,11 @@ pub struct Run {
 }
 
 impl Lettering {
-    pub fn new() -> Self {
+    pub fn new(has_own_font_only: bool) -> Self {
         let mut fonts = Database::new();
-        fonts.load_system_fonts();
+        if !has_own_font_only {
+            fonts.load_system_fonts();
+        }
         let namesakes = fonts.faces().filter(|face| face.families.iter().any(|(name, _)| name == FAMILY));
         Vec::from_iter(namesakes.map(|face| face.id)).into_iter().for_each(|id| fonts.remove_face(id));
         fonts.load_font_source(Source::Binary(Arc::new(dejavu::sans::regular())));
@@ -102,7 +104,7 @@ mod tests {
 
     #[test]
     fn arabic_is_joined_and_runs_leftwards_and_a_missing_letter_is_named() {
-        let mut lettering = Lettering::new();
+        let mut lettering = Lettering::new(false);
         let line = lettering.line("A ببب");
         let glyphs = &line.runs[0].glyphs;
         assert_eq!(Vec::from_iter(glyphs.iter().map(|it| it.text_range.start)), [0, 1, 6, 4, 2]);

@@ -88,7 +88,7 @@ impl Book {
         document.set_metadata(
             Metadata::new().creator("Loft".into()).title(options.title.clone()).description(release),
         );
-        Self { document, lettering: Lettering::new(), paper: options.paper }
+        Self { document, lettering: Lettering::new(options.has_own_font_only), paper: options.paper }
     }
 
     fn add_page(&mut self, draw: impl FnOnce(&mut Pen)) {

@@ -49,7 +49,9 @@ fn a_damaged_layout_feeds_no_export() {
     let cluster = damaged("1");
     assert_eq!(cluster.copy("a").get("A.x"), 666);
     assert_eq!(Api::at(&cluster, "a-1").expect(500, "export?timeout_ms=60000", None)["reason"], "damaged");
-    assert!(failure_of(&mut command(&cluster, "export")).contains("a-1's layout is damaged"));
+    for words in ["export", "export --where id=A", "bom --by x --where id=A"] {
+        assert!(failure_of(&mut command(&cluster, words)).contains("a-1's layout is damaged"), "{words}");
+    }
 }
 
 #[test]
