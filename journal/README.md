@@ -171,6 +171,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Importing drawings](importing-drawings.md)
 - [What a part list may change](what-a-list-may-change.md)
 - [Papers for the shop](papers.md)
+- [What a part costs](what-a-part-costs.md)
 - [An API without a copy](an-api-without-a-copy.md)
 
 ### Testing and measuring

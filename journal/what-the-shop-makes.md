@@ -101,7 +101,7 @@ Extended to spools, it found a fault at seed 32: the two ends of a bend of 0.6°
 
 ## Time
 
-On a generated ship of a million shapes with a specification, in a test build on a machine at a load of 170, one block's cut list (1,056 rows) took 1.6 s of the server's processor time with `--no-sync`. With the default sync it took 7.1 to 7.5 s, and a bill of no shapes took as long: that is the server's check of the whole layout before any paper, and not the derivation. So the aim of 2 s is missed there.
+On a generated ship of a million shapes with a specification, in a test build on a machine at a load of 170, one block's cut list (1,056 rows) took 1.6 s of the server's processor time with `--no-sync`. With the default sync it took 7.1 to 7.5 s, and a bill of no shapes took as long: that is the server's check of the whole layout before any paper, and not the derivation. [A part's paper no longer needs that check](what-a-part-costs.md).
 
 ## A slight turn
 

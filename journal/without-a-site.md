@@ -77,7 +77,7 @@ A full ship had 7.2 million edits in a cut, which is an hour of two sites' peak,
 | `backup create` | 1.9 | 4.1 | 6.2 |
 | `release create` | 13.1 | 13.2, 15.7, 17.7, 13.6 | 14, 30, 12, 19 |
 
-The interim's part is under a second in each. A release costs what it does with no cut: by a profile, over half is the problem list, which the leader works out twice, and a fifth the export's digest. Both are spread over all processors, and here got few. So 10 s for a release is not shown.
+The interim's part is under a second in each. A release costs what it does with no cut: by a profile, over half is the problem list, which the leader works out twice, and a fifth the export's digest. Both are spread over all processors, and here got few. So 10 s for a release is not shown. It has since come to [less than half](what-a-part-costs.md#a-release).
 One whose layout had problems took 62 s, and 42 of processor time, at a load of 130. It lists them a third time, and a slow release asks for a further point every 20 s. That is probably the 58 s above too.
 The first command of all took 30 s, since the interim had not kept up with four times the peak on that machine.
 
