@@ -276,7 +276,12 @@ scenario(
   { layout },
   async ({ ann, bob, cluster }) => {
     const goBack = await cluster.keepState();
-    await bob.move("A", [50, 0]);
+    // The lost copy then has more rulings than the cluster after its restart, so all that is saved next follows from it too.
+    for (let step = 0; step < 5; step++) {
+      await bob.move("A", [10, 0]);
+      await bob.sync();
+    }
+    await ann.sync();
     await ann.has({ "A.x": 500 });
     await bob.page.close();
     await keep(ann);
@@ -289,6 +294,15 @@ scenario(
     await reload(ann);
     assert.match(await takeRescued(ann), /"shape":"A".*"x":500/);
     await reload(ann);
+    await ann.sync();
+    assert.deepEqual(await ann.latest("rescued"), []);
+
+    await ann.move("B", [0, 50]);
+    await ann.sync();
+    await ann.is("saved");
+    await reload(ann);
+    // A held copy is asked about at the end of one sync, and its fate is known before the end of the next.
+    await ann.sync();
     await ann.sync();
     assert.deepEqual(await ann.latest("rescued"), []);
 

@@ -16,7 +16,7 @@ use crate::receive::{Reload, edits_in, merge};
 type Built = dyn Fn(&[u8]) -> Option<Layout> + Send + Sync;
 
 /// A stretch, and what its acknowledged edits rest on.
-type Written = (Stretch, Vec<Receipt>);
+pub(super) type Written = (Stretch, Vec<Receipt>);
 
 /// What earlier runs have stored of a layout.
 #[derive(Clone)]
@@ -69,21 +69,24 @@ impl StoredCopy {
         }
         let feed_bytes = size_bytes - bases.iter().map(|it| it.0.snapshot.len()).sum::<usize>();
         let (newest, mut sides) = (bases.pop()?, Vec::<Self>::new());
+        let for_sides = if bases.is_empty() { Vec::new() } else { stretches.clone() };
+        let newest = Self::following(owner, newest, stretches, None);
         for base in bases {
-            let side = Self::following(owner, base, stretches.clone());
+            let side = Self::following(owner, base, for_sides.clone(), Some(&newest));
             sides.retain(|it| !side.covers(it));
             sides.push(side);
         }
-        let newest = Self::following(owner, newest, stretches);
         sides.retain(|it| !newest.covers(it));
         Some(Self { feed_bytes, level, sides, ..newest })
     }
 
-    /// A snapshot, with its own stretch and its place among the others, and all that follows from it.
+    /// A snapshot, with its own stretch and its place among the others, and all that follows from it. A side of the `newest` takes
+    /// only [what is its own](Self::leave_to_side).
     fn following(
         owner: Owner,
         (base, first, place): (Base, Written, usize),
         mut stretches: Vec<Written>,
+        newest: Option<&Self>,
     ) -> Self {
         // Another copy's stretch may lie before the snapshot, or before the stretch that leads up to it.
         stretches.rotate_left(place);
@@ -92,6 +95,9 @@ impl StoredCopy {
         let stored_us = stretches[0].0.written.server_us;
         let unsealed = Unsealed::among(stretches.iter().map(|it| &it.0), &base, stored_us);
         stretches.retain(|(next, _)| unsealed.clears(next, &base));
+        if let Some(newest) = newest {
+            stretches = newest.leave_to_side(base.vector.clone(), stretches);
+        }
         let (mut ahead, mut taken) = (Vec::new(), BTreeSet::new());
         take_in_turn(stretches, |(next, after)| {
             let follows = feed.go_on_with(next);
@@ -240,7 +246,7 @@ fn count(lasts: &mut Writers, edit: &[u8]) {
 }
 
 /// Offers each to `take`, again and again until that takes no more.
-fn take_in_turn<T>(mut all: Vec<T>, mut take: impl FnMut(&mut T) -> bool) {
+pub(super) fn take_in_turn<T>(mut all: Vec<T>, mut take: impl FnMut(&mut T) -> bool) {
     loop {
         let count = all.len();
         all.retain_mut(|next| !take(next));

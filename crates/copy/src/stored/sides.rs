@@ -9,6 +9,7 @@ use loft_wire::{Vector, Writers};
 
 use super::StoredCopy;
 use super::entry::{Base, Entry, Stretch};
+use super::replay::{Written, take_in_turn};
 use crate::copy::joined;
 
 /// A new snapshot leaves no more than this, the newest.
@@ -30,16 +31,31 @@ impl StoredCopy {
 
     /// Whether it has all that another has.
     pub(super) fn covers(&self, other: &Self) -> bool {
-        self.feed.holds.covers(&other.end()) && self.has_acknowledged_of(other)
+        self.feed.holds.covers(&other.end()) && self.has_acknowledged_of(&other.feed)
     }
 
-    fn has_acknowledged_of(&self, other: &Self) -> bool {
+    /// The stretches that follow from what a side `holds`, in turn, up to the last that this lacks any of.
+    ///
+    /// If the cluster has gone back, all of its new feed follows from the side too. A side that took that would be another
+    /// [held copy](super::held) at every start.
+    pub(super) fn leave_to_side(&self, mut holds: Vector, stretches: Vec<Written>) -> Vec<Written> {
+        let mut taken = Vec::new();
+        take_in_turn(stretches, |next| {
+            let follows = holds.covers(&next.0.from);
+            if follows {
+                holds.join(&next.0.holds);
+                taken.push(std::mem::take(next));
+            }
+            follows
+        });
+        let lacks = |(it, _): &Written| !(self.feed.holds.covers(&it.holds) && self.has_acknowledged_of(it));
+        taken.truncate(taken.iter().rposition(lacks).map_or(0, |last| last + 1));
+        taken
+    }
+
+    fn has_acknowledged_of(&self, other: &Stretch) -> bool {
         let Stretch { holds, acknowledged, .. } = &self.feed;
-        other
-            .feed
-            .acknowledged
-            .iter()
-            .all(|it| holds.get(it.0.stream) >= it.0.seq || acknowledged.contains(it))
+        other.acknowledged.iter().all(|it| holds.get(it.0.stream) >= it.0.seq || acknowledged.contains(it))
     }
 
     /// Joins the sides that have what it lacks of some writers' edits, of the acknowledged ones, or of what a journal `needs`.
@@ -50,7 +66,7 @@ impl StoredCopy {
             let [own, sides] = [&*self, &side].map(|it| it.saved_beyond(&Vector::default(), writers));
             let (held, with_side) = (self.holds(), joined(&self.holds(), &side.holds()));
             let is_wanted = own.iter().zip(sides).any(|(own, side)| own.1 < side.1)
-                || !self.has_acknowledged_of(&side)
+                || !self.has_acknowledged_of(&side.feed)
                 || needs.iter().any(|it| !held.covers(it) && with_side.covers(it));
             if let Some(both) = is_wanted.then(|| self.with(&side, writers)).flatten()
                 && let Some(read) = Self::read(self.owner, [&both])

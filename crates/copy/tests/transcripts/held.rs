@@ -84,3 +84,19 @@ fn a_side_is_held_too() {
     script.resume("yard", 2);
     assert_eq!(Vec::from_iter(script.held.iter().map(|it| it.layout().unwrap().digest())), [shown]);
 }
+
+#[test]
+fn a_side_is_not_held_anew_when_the_cluster_goes_on_without_it() {
+    let mut script = worked();
+    script.insists = true;
+    script.memos.clear();
+    let mut script = behind(script);
+    for seed in 3..6 {
+        let feed = script.judge();
+        script.receive([feed]);
+        script.idle_ms(2_100);
+        script.resume("yard", seed);
+        assert_eq!(script.held.len(), 1);
+        script.serve();
+    }
+}
