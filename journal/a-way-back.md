@@ -41,11 +41,37 @@ A new run that gives up its own saved edits now goes the same way, where it wrot
 ## Another cluster
 
 A restored cluster has a new name, and its vectors say nothing of the earlier one's. A browser erased its copies twice over: when its token was refused as another cluster's, and when it opened the new one. A client's folder read its stored copy as damage, and replaced it.
-Now both hold them under the new cluster, as lost, and only then drop the old. Comparing digests would spare the file only where nobody had edited since the backup, so it is always given. It goes to the user with the same number, which a restore keeps. In a browser, others' copies wait for them.
+Now both hold them under the new cluster, as lost, and only then drop the old. Comparing digests would spare the file only where nobody had edited since the backup, so it is always given. In a browser it goes to the user with the same number, which a restore keeps, and others' copies wait for them.
 A token that a new secret has ended sounds the same, so it no longer erases a browser's copy, though that opens no more until its user signs in. A native client never erased for it.
 
 A folder with unsaved edits was refused before any of that, so the one that had most to lose gave no file. Holding it like the others would take the edits out of the journal, and a mistaken cluster file would then keep them
 from a cluster that still runs. So it is still refused, but first writes the file, with the edits that rest on the stored copy. A running client with no folder writes its file when it is refused, and again at its end if it has
 unsaved edits. No node tells a stranger its cluster's name, so a new secret also gives that file. With certificates a client hears no refusal, since it hangs up first, so another authority's certificate counts as one.
+
+## Another user's folder
+
+A stored copy's checksums are keyed by its user, whom no file names. So another user's run read it as damage, and replaced it. That is likely after a restore: nobody has a token yet, so the first run uses the cluster's secret.
+
+| option | |
+|---|---|
+| Name the user in the journal | Not built. It changes a stored format, and helps no folder that exists |
+| Move unreadable files aside for whoever can read them | Not built. Damage would be kept for ever, and a user who was added after the backup never returns |
+| **Try all 16,383 users on the shortest entry, and have the opener hold it** | Built. It runs only if the opener's own copy does not read, or another's held copy is there |
+
+The opener gets the file. The key was never a secret: the files are not encrypted, and the file has the folder's own permissions. The same holds within one cluster, where a second user had replaced the last copy of lost edits too.
+
+## A certificate that the browser does not trust
+
+A page learns nothing of why a socket or a request failed. So a running tab that kept no layout took a restored cluster for no network.
+
+| option | |
+|---|---|
+| Hold after some seconds offline | Not built. Every laptop that leaves the network would store a layout which its user has not chosen to keep, and stand still for that |
+| Ask before any offline tab is left | Not built. A warning that is nearly always false |
+| Update the editor's service worker | Tried in Chromium: a `TypeError`, both for a dead node and for a foreign certificate |
+| **Register a service worker whose script no node has** | Built. A `TypeError` for a dead node or a 404, and a `SecurityError` for the certificate |
+
+An offline tab that keeps no layout asks once a second. It sees only its own address, which is also the only one where a held copy would be offered. A captive portal or an expired certificate has it held too, until a node serves it.
+A tab that is closed before the restored cluster starts has seen only an outage, and is not held.
 
 The simulator's desks do not hold, so only `copy/tests/transcripts/held.rs` and tests with real processes and browsers run this.

@@ -171,7 +171,10 @@ impl Client {
                 let cluster = &crate::names::as_confirmed(dir, cluster).await?;
                 let owner = Owner::new(&cluster.cluster, &cluster.layout, &cluster.secret);
                 let (journal, restored) = heavy(|| Journal::open(dir, cluster)).await?;
-                let (stored, layout) = heavy(|| Stored::open(dir, owner)).await;
+                let (stored, layout) =
+                    heavy(|| Stored::open_for_run(dir, cluster)).await.with_context(|| {
+                        format!("{} has another user's layout, and cannot hold that", dir.display())
+                    })?;
                 let memos = Memos::open(dir)?;
                 // One that starts afresh has just put all that is stored in a file.
                 let is_filed = options.handover.as_ref().is_some_and(|it| it.starts_afresh);

@@ -8,15 +8,23 @@ use std::path::{Path, PathBuf};
 use loft_copy::{Held, Owner};
 use loft_durable::Replacement;
 
+const PREFIX: &str = "held-";
+
 #[derive(Clone)]
 pub(crate) struct HeldCopies {
     dir: PathBuf,
 }
 
 impl HeldCopies {
-    /// Those of one owner, since several users may take turns at a folder.
+    /// Those of one owner, since a folder may serve several users, layouts and clusters in turn.
     pub(crate) fn of(folder: &Path, owner: Owner) -> Self {
-        Self { dir: folder.join(format!("held-{}", owner.name())) }
+        Self { dir: folder.join(format!("{PREFIX}{}", owner.name())) }
+    }
+
+    /// The [names](Owner::name) of the owners that have any.
+    pub(crate) fn owner_names(folder: &Path) -> Vec<String> {
+        let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+        entries.filter_map(|it| Some(it.file_name().to_str()?.strip_prefix(PREFIX)?.into())).collect()
     }
 
     /// One that cannot be read stays where it is.

@@ -15,10 +15,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use loft_cluster::ClusterFile;
-use loft_copy::{Owner, Record, Store};
+use loft_copy::{Held, Owner, Record, Store};
 use loft_durable::Replacement;
 
-use crate::stored::{hold_earlier, rescue};
+use crate::stored::{owners_in, rescue, take_over};
 
 const VERSION_LINE: &[u8] = b"loft client journal 2\n";
 /// Version 1 has no mark.
@@ -51,14 +51,15 @@ impl Journal {
                 Err(error) => return Err(error.into()),
             };
             let earlier = written_for(dir).filter(|it| it.1 != cluster.cluster);
-            let earlier = earlier.map(|(layout, earlier)| Owner::new(&earlier, &layout, &cluster.secret));
+            let earlier = earlier.map(|(layout, earlier)| owners_in(dir, &earlier, &layout));
             if !records.is_empty() && found != owner {
-                let advice = earlier.map(|it| way_out(dir, it, &records)).unwrap_or_default();
+                let advice = earlier.map(|it| way_out(dir, &it, &records)).unwrap_or_default();
                 bail!("it holds edits for {found}, not for {owner}{advice}");
             }
             Replacement::remove_abandoned(dir)?;
             if let Some(from) = earlier {
-                hold_earlier(dir, from, Owner::new(&cluster.cluster, &cluster.layout, &cluster.secret))
+                let to = Owner::new(&cluster.cluster, &cluster.layout, &cluster.secret);
+                take_over(dir, &from, to, Held::for_later_cluster)
                     .context("it has another cluster's layout, and cannot hold that")?;
             }
             let file = rewrite(dir, &owner, &records)?;
@@ -85,9 +86,9 @@ impl Journal {
 
 /// Another cluster's edits stay in the journal, since that cluster may still run. In case it does not, this puts them in a
 /// file, and says so.
-fn way_out(dir: &Path, earlier: Owner, records: &[Record]) -> String {
+fn way_out(dir: &Path, earlier: &[Owner], records: &[Record]) -> String {
     let files = match rescue(dir, earlier, records) {
-        Ok(paths) if paths.is_empty() => "It has no stored copy of yours to show them in".into(),
+        Ok(paths) if paths.is_empty() => "It has no stored copy to show them in".into(),
         Ok(paths) => {
             let paths = Vec::from_iter(paths.iter().map(|it| it.display().to_string()));
             format!("All that it showed, with those edits, is in {}", paths.join(" and "))

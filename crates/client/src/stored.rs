@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::thread::JoinHandle;
 
 use loft_cluster::ClusterFile;
-use loft_copy::{Keep, Owner, Record, StoredCopy};
+use loft_copy::{Held, Keep, Owner, Record, StoredCopy};
 use loft_durable::Replacement;
 use loft_wire::revocation::erases_copy;
 
@@ -60,33 +60,76 @@ pub fn erase_if_revoked(folder: &Path, cluster: &ClusterFile, refusal: &anyhow::
     }
 }
 
-/// Has a later cluster's owner hold all that a folder has of an earlier one's.
-pub(crate) fn hold_earlier(folder: &Path, earlier: Owner, later: Owner) -> io::Result<()> {
-    let (Stored { held, .. }, copy) = Stored::open(folder, earlier);
-    let (already, to) = (held.read(), HeldCopies::of(folder, later));
-    for it in copy.iter().flat_map(|it| it.all_held(&[])).chain(already.iter().cloned()) {
-        to.add(&it.for_later_cluster())?;
+/// The users whose stored or held copies of a layout are in a folder. It does not say who they are, so this tries all.
+pub(crate) fn owners_in(folder: &Path, cluster: &str, layout: &str) -> Vec<Owner> {
+    let (dir, holders) = (folder.join(FOLDER), HeldCopies::owner_names(folder));
+    let numbers = numbers_in(&dir);
+    if numbers.is_empty() && holders.is_empty() {
+        return Vec::new();
     }
-    already.iter().for_each(|it| held.remove(it));
+    let mut owners = Vec::from_iter(Owner::all(cluster, layout));
+    let writer = |number: &u64| Owner::writer_of(&fs::read(dir.join(number.to_string())).ok()?, &owners);
+    let writers = Vec::from_iter(numbers.iter().filter_map(writer));
+    owners.retain(|it| writers.contains(it) || holders.contains(&it.name()));
+    owners
+}
+
+/// Has one owner hold all that a folder has of others', each as `convert` gives it.
+pub(crate) fn take_over(
+    folder: &Path,
+    others: &[Owner],
+    owner: Owner,
+    convert: fn(Held) -> Held,
+) -> io::Result<()> {
+    for &other in others.iter().filter(|&&it| it != owner) {
+        let (Stored { held, .. }, copy) = Stored::open(folder, other);
+        let (already, to) = (held.read(), HeldCopies::of(folder, owner));
+        for it in copy.iter().flat_map(|it| it.all_held(&[])).chain(already.iter().cloned()) {
+            to.add(&convert(it))?;
+        }
+        already.iter().for_each(|it| held.remove(it));
+    }
     Ok(())
 }
 
-/// Writes layout files of all that a folder has of an owner's, with its journal's edits, and changes nothing else.
-pub(crate) fn rescue(folder: &Path, owner: Owner, journal: &[Record]) -> anyhow::Result<Vec<PathBuf>> {
-    let (Stored { held, .. }, copy) = Stored::open(folder, owner);
-    let all = copy.iter().flat_map(|it| it.all_held(journal)).chain(held.read());
+/// Writes layout files of all that a folder has of some owners', with its journal's edits, and changes nothing else.
+pub(crate) fn rescue(folder: &Path, owners: &[Owner], journal: &[Record]) -> anyhow::Result<Vec<PathBuf>> {
+    let all = owners.iter().flat_map(|&owner| {
+        let (Stored { held, .. }, copy) = Stored::open(folder, owner);
+        copy.into_iter().flat_map(|it| it.all_held(journal)).chain(held.read())
+    });
     all.map(|it| Client::rescue_held(&it.for_later_cluster(), Some(folder))).collect()
+}
+
+fn numbers_in(dir: &Path) -> Vec<u64> {
+    let entries = fs::read_dir(dir).into_iter().flatten().flatten();
+    let mut numbers = Vec::from_iter(entries.filter_map(|it| it.file_name().to_str()?.parse().ok()));
+    numbers.sort_unstable();
+    numbers
 }
 
 impl Stored {
     /// Reads what earlier runs left in a client folder, which must be locked.
-    pub(crate) fn open(folder: &Path, owner: Owner) -> (Self, Option<StoredCopy>) {
+    fn open(folder: &Path, owner: Owner) -> (Self, Option<StoredCopy>) {
         let dir = folder.join(FOLDER);
         let files = Files { images: Images::new(&dir), dir, owner };
         _ = Replacement::remove_abandoned(&files.dir);
-        let last_number = files.numbers().last().copied().unwrap_or(0);
+        let last_number = numbers_in(&files.dir).last().copied().unwrap_or(0);
         let copy = files.read(last_number);
         (Self { files, held: HeldCopies::of(folder, owner), last_number, open: None, folding: None }, copy)
+    }
+
+    /// The same for a run that may replace it. That first holds what other users have left of its layout.
+    pub(crate) fn open_for_run(
+        folder: &Path,
+        cluster: &ClusterFile,
+    ) -> io::Result<(Self, Option<StoredCopy>)> {
+        let owner = Owner::new(&cluster.cluster, &cluster.layout, &cluster.secret);
+        let (stored, copy) = Self::open(folder, owner);
+        if copy.is_none() || HeldCopies::owner_names(folder).iter().any(|it| *it != owner.name()) {
+            take_over(folder, &owners_in(folder, &cluster.cluster, &cluster.layout), owner, |it| it)?;
+        }
+        Ok((stored, copy))
     }
 
     /// Makes a change. It gives `None` once nothing is stored any more.
@@ -174,15 +217,8 @@ impl Files {
         self.dir.join(number.to_string())
     }
 
-    fn numbers(&self) -> Vec<u64> {
-        let entries = fs::read_dir(&self.dir).into_iter().flatten().flatten();
-        let mut numbers = Vec::from_iter(entries.filter_map(|it| it.file_name().to_str()?.parse().ok()));
-        numbers.sort_unstable();
-        numbers
-    }
-
     fn read(&self, last: u64) -> Option<StoredCopy> {
-        let numbers = self.numbers().into_iter().filter(|&number| number <= last);
+        let numbers = numbers_in(&self.dir).into_iter().filter(|&number| number <= last);
         let copy = StoredCopy::read(self.owner, numbers.flat_map(|number| fs::read(self.path(number))))?;
         let images = self.images.clone();
         Some(copy.with_built(move |snapshot| images.read(snapshot)))
@@ -195,7 +231,7 @@ impl Files {
     }
 
     fn drop_before(&self, first: u64) -> io::Result<()> {
-        for number in self.numbers().into_iter().filter(|&number| number < first) {
+        for number in numbers_in(&self.dir).into_iter().filter(|&number| number < first) {
             match fs::remove_file(self.path(number)) {
                 // A fold may be dropping them too.
                 Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),

@@ -159,6 +159,8 @@ export type Requests = {
   setTheme(theme: Theme): void;
   setTool(tool: Tool, system: string): void;
   setOnline(online: boolean): void;
+  /** Has a copy that no node serves held, as if one had refused it as another cluster would. */
+  suspectAnotherCluster(): void;
   /** Starts or stops storing the layout. */
   keep(isChosen: boolean): void;
   recall(memos: string[]): void;

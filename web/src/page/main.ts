@@ -27,6 +27,7 @@ import { listenToKeys } from "./commands";
 import { commentsCard, discuss } from "./comments/card";
 import { hasUnsentComment } from "./comments/composer";
 import { pins } from "./comments/pins";
+import { watchForDistrust } from "./distrust";
 import { h } from "./dom";
 import { guardAgainstEviction } from "./eviction";
 import { keepFilterInAddress, setFilter } from "./filter";
@@ -207,6 +208,7 @@ async function open(): Promise<void> {
   listenToPrompts();
   on("discuss", discuss);
   if (!release) rememberViews(kept);
+  if (!release) void watchForDistrust();
   if (!release)
     startPresence(
       (isIndirect ? [dialled(here)] : neighbours).map(({ origin }) => origin),

@@ -68,7 +68,7 @@ export class Connection {
   private outdated = false;
   private refused = false;
   private stranded = false;
-  /** Whether a node has refused it as another cluster would. */
+  /** Whether a node has refused it as another cluster would, or shows a certificate that is not trusted. */
   private unknown = false;
   private storing = false;
   /** When the last write ended, until the copy has been told. */
@@ -136,6 +136,13 @@ export class Connection {
     this.paused = !online;
     this.session.setOnline(online);
     this.advance();
+  }
+
+  /** Holds all that it shows, until a node serves it. */
+  suspectAnotherCluster(): void {
+    if (!this.ready || this.server !== null) return;
+    this.unknown = true;
+    void this.keeping.holding.holdOwn(this.session);
   }
 
   /** Waits until own edits are saved, and this copy has all that any site had saved. */
@@ -248,8 +255,7 @@ export class Connection {
       if (this.server !== null) this.lostAt = performance.now();
       this.server = null;
       if (event.permanent || !this.refused) [this.cause, this.refused] = [event.cause, event.permanent];
-      this.unknown ||= event.isUnknown && this.ready;
-      if (this.unknown) void this.keeping.holding.holdOwn(this.session);
+      if (this.unknown || event.isUnknown) this.suspectAnotherCluster();
     } else if (event.type === "synced") {
       for (const [id, resolve] of this.syncs) {
         if (id <= event.id && this.syncs.delete(id)) resolve();

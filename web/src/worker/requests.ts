@@ -102,6 +102,7 @@ export function requests({ stage, frames, connection, minimap, memory }: Parts):
       connection.advance();
     },
     setOnline: (online) => connection.setOnline(online),
+    suspectAnotherCluster: () => connection.suspectAnotherCluster(),
     recall(memos) {
       stage.session.recall(memos);
       connection.flush();

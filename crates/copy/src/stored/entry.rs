@@ -12,7 +12,7 @@ const LENGTH_BYTES: usize = 8;
 const HEADER_BYTES: usize = LENGTH_BYTES + blake3::OUT_LEN;
 
 /// Whose a stored copy is: one user's, of one layout of one cluster.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Owner([u8; 32]);
 
 #[derive(Serialize, Deserialize)]
@@ -65,8 +65,29 @@ pub(super) struct Moment {
 impl Owner {
     /// The user that `secret` stands for.
     pub fn new(cluster: &str, layout: &str, secret: &str) -> Self {
-        let names = postcard::to_stdvec(&(cluster, layout, Author::of_secret(secret)));
+        Self::of(cluster, layout, Author::of_secret(secret))
+    }
+
+    /// Every user that a cluster can have.
+    pub fn all(cluster: &str, layout: &str) -> impl Iterator<Item = Self> {
+        (0..=Author::MAX.0).map(|number| Self::of(cluster, layout, Author(number)))
+    }
+
+    fn of(cluster: &str, layout: &str, author: Author) -> Self {
+        let names = postcard::to_stdvec(&(cluster, layout, author));
         Self(blake3::derive_key(FORMAT, &names.expect("a vector takes any bytes")))
+    }
+
+    /// The one of these who wrote a piece. It goes by the shortest entry, since it may have to try them all.
+    pub fn writer_of(mut piece: &[u8], owners: &[Self]) -> Option<Self> {
+        let entries = std::iter::from_fn(|| {
+            let start = piece;
+            loft_wire::take_entry::<HEADER_BYTES>(&mut piece, LENGTH_BYTES, |_, _| true)?;
+            Some(start[..start.len() - piece.len()].split_at(HEADER_BYTES))
+        });
+        let (header, body) =
+            entries.filter(|(_, body)| !body.is_empty()).min_by_key(|(_, body)| body.len())?;
+        owners.iter().copied().find(|owner| owner.header(body) == header)
     }
 
     /// Twelve hexadecimal digits that tell it from others.

@@ -364,6 +364,72 @@ fn a_run_that_finds_another_cluster_puts_the_earlier_ones_stored_copy_in_a_file(
 }
 
 #[test]
+fn whoever_opens_a_folder_at_another_cluster_gets_the_file_of_another_users_copy() {
+    let [earlier, later] = [(); 2].map(|()| Cluster::start(&["--sites", "1", "--servers", "1"]));
+    let (kari, [saved, unsaved]) =
+        (add_editor(&earlier, "kari"), ["1", "2"].map(|it| earlier.dir().join(it)));
+    let run_on = |file: &Path, dir: &Path| Copy::open_with(file, "a", &["--dir", dir.to_str().unwrap()]);
+    earlier.copy("a").save_box("Lost", 2);
+    for dir in [&saved, &unsaved] {
+        let mut witness = run_on(&kari, dir);
+        witness.sync();
+        if dir == &unsaved {
+            witness.ask(serde_json::json!({"op": "offline"}), "offline");
+            witness.edit(serde_json::json!({"op": "create", "shape": "Mine", "kind": "box"}));
+        }
+        witness.end();
+    }
+    let has =
+        |path: &str, shape| std::fs::read_to_string(path).unwrap().contains(&format!(r#""shape":"{shape}""#));
+
+    assert!(has(run_on(&later.path(), &saved).hear("rescued")["path"].as_str().unwrap(), "Lost"));
+    let said = failure_of(
+        loft().args(["client", "--site", "a", "--cluster"]).arg(later.path()).arg("--dir").arg(&unsaved),
+    );
+    let path = said.split_once(" is in ").and_then(|it| it.1.split_once(". If that cluster is gone"));
+    assert!(["Lost", "Mine"].iter().all(|it| has(path.expect(&said).0, it)));
+}
+
+#[test]
+fn another_user_holds_a_folders_copy_too_and_gets_its_file_only_if_the_cluster_has_lost_edits() {
+    let mut cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    let (kari, dir) = (add_editor(&cluster, "kari"), cluster.dir().join("copy"));
+    let (folder, older, path) = (cluster.folder("a-1"), cluster.dir().join("older"), cluster.path());
+    let run_as = |file: &Path| Copy::open_with(file, "a", &["--dir", dir.to_str().unwrap()]);
+    let is_held = || {
+        std::fs::read_dir(&dir)
+            .unwrap()
+            .any(|it| it.unwrap().file_name().to_string_lossy().starts_with("held-"))
+    };
+    cluster.kill("a-1");
+    assert!(Command::new("cp").arg("-a").args([&folder, &older]).status().unwrap().success());
+    cluster.restart("a-1");
+    cluster.copy("a").save_box("Lost", 2);
+    for file in [&path, &kari] {
+        let mut witness = run_as(file);
+        eventually("nothing is held", || witness.sync().get("Lost.x") == 2 && !is_held());
+        assert!(!witness.has_heard(|it| it["event"] == "rescued"));
+        witness.end();
+    }
+
+    cluster.kill("a-1");
+    std::fs::remove_dir_all(&folder).unwrap();
+    std::fs::rename(&older, &folder).unwrap();
+    cluster.restart("a-1");
+    let rescued = std::fs::read_to_string(run_as(&path).hear("rescued")["path"].as_str().unwrap()).unwrap();
+    assert!(rescued.contains(r#""shape":"Lost""#), "{rescued}");
+}
+
+/// Gives the new user's cluster file.
+fn add_editor(cluster: &Cluster, name: &str) -> PathBuf {
+    let file = cluster.dir().join(format!("{name}.json"));
+    let mut command = loft();
+    command.args(["user", "add", name, "--role", "editor", "--cluster"]).arg(cluster.path());
+    assert!(command.arg("--out").arg(&file).output().unwrap().status.success());
+    file
+}
+
+#[test]
 fn a_client_with_unsaved_edits_or_no_folder_gets_a_file_when_another_cluster_takes_the_address() {
     let ports = loft_cluster::Ports::claim(2, rand::random()).unwrap();
     let options = ["--sites", "1", "--servers", "1", "--port", &ports.first().to_string()];
