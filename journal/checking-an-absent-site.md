@@ -67,6 +67,7 @@ No two clients wrote one attribute, so these runs say nothing of the order betwe
 | Three branches, a freeze, a thaw, notices, a comment and a backup of 0.5.0, upgraded while about 2,000 edits are saved in another layout. Two runs | Alike before, between and after. A branch published the same in the restored backup |
 
 **One wait.** A damaged waypoint condemns its folder as any damaged file does. With five sites of one server, that server was still not serving after 90 s, since it waited for the absent site.
+The store now drops such a file as it opens, and keeps the folder's condition. To check it only when it is read, as a waking server does with volumes, would have left a missing or empty file fatal, and a bad volume of it never written again.
 
 **One stall, probably of the test's making.** The first script wiped the next server as soon as the last one served. In one of its four runs with patches `sync` then gave no answer in 60 s, and the servers were idle. A patched server serves at once, and took 10 s more to copy its past, while all three of a site were wiped within 7 s.
 That is beyond the covered faults, and [needs a rebase](../docs/replication.md#when-the-past-is-lost). The run's status was not kept, so this cause is not proved. One run that waited for each status's `unfinished` to be empty passed.

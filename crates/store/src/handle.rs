@@ -168,7 +168,7 @@ impl Handle {
         self.sizes().blobs.clone().into_iter().collect()
     }
 
-    /// The files without which it would open as damaged. Each is here only after it is made, and until just before it is removed.
+    /// The files that it looks for when it opens. Each is here only after it is made, and until just before it is removed.
     pub fn files(&self) -> Vec<String> {
         let sizes = self.sizes();
         let segments = sizes.segments.keys().map(|&segment| segment_file(segment));

@@ -38,5 +38,6 @@ pub use error::{Error, is_bad_sector};
 pub use folder::Folder;
 pub use handle::{Handle, Records, Usage};
 pub use manifest::{Condition, Identity};
+pub use recovery::INTERIM_PREFIX;
 pub use segment::{MAX_RECORD_BYTES, Position, RECORD_OVERHEAD_BYTES};
 pub use store::Store;

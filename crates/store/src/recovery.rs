@@ -12,6 +12,8 @@ use crate::sealed::{self, TEMPORARY_PREFIX};
 use crate::segment::{self, Reader, SEGMENT_PREFIX, segment_file};
 use crate::{Condition, Disk, Error, Identity};
 
+/// A blob whose name begins so can be worked out again. Opening drops one that is damaged or missing, and still trusts the folder.
+pub const INTERIM_PREFIX: &str = "interim-";
 const SET_ASIDE_PREFIX: &str = "damaged.";
 /// While a file of this name exists, the folder is neither opened nor created again.
 const UNFINISHED: &str = "unfinished";
@@ -69,13 +71,18 @@ pub(crate) fn open(
         error => Err(error),
     }) {
         Ok(mut recovered) => {
-            let fingerprint = fingerprint(disk)?;
+            let (fingerprint, listed) = (fingerprint(disk)?, recovered.manifest.blobs.len());
+            recovered.manifest.blobs.retain(|name| recovered.sizes.blobs.contains_key(name));
+            let mut is_changed = recovered.manifest.blobs.len() < listed;
             if recovered.manifest.fingerprint != fingerprint {
                 recovered.manifest.fingerprint = fingerprint;
                 // A copy of a folder that had lost its data has lost it too.
                 if matches!(recovered.manifest.condition, Condition::Fresh | Condition::Intact) {
                     recovered.manifest.condition = Condition::Copied;
                 }
+                is_changed = true;
+            }
+            if is_changed {
                 recovered.manifest.write(disk)?;
             }
             remove_unlisted(disk, &recovered.manifest)?;
@@ -114,7 +121,7 @@ fn format(disk: &dyn Disk, identity: &Identity, condition: Condition) -> Result<
     Ok(Recovered { manifest, sizes: Sizes { segments: [(0, 0)].into(), ..Sizes::default() }, damage: None })
 }
 
-/// Reads everything and changes nothing.
+/// Reads everything and changes nothing. A damaged [interim](INTERIM_PREFIX) blob gets no size.
 fn check(disk: &dyn Disk, identity: &Identity, is_spared: &dyn Fn(&str) -> bool) -> Result<Recovered, Error> {
     let found: Identity = sealed::read_value(disk, IDENTITY)?;
     if found != *identity {
@@ -142,10 +149,12 @@ fn check(disk: &dyn Disk, identity: &Identity, is_spared: &dyn Fn(&str) -> bool)
     sizes.segments.insert(end.segment, end.offset);
     for name in &manifest.blobs {
         let size_bytes = match is_spared(name) {
-            true => sealed::size_bytes(disk, &blob_file(name))?,
-            false => sealed::read(disk, &blob_file(name))?.len() as u64,
+            true => sealed::size_bytes(disk, &blob_file(name)),
+            false => sealed::read(disk, &blob_file(name)).map(|it| it.len() as u64),
         };
-        sizes.blobs.insert(name.clone(), size_bytes);
+        if !(name.starts_with(INTERIM_PREFIX) && matches!(size_bytes, Err(Error::Damaged { .. }))) {
+            sizes.blobs.insert(name.clone(), size_bytes?);
+        }
     }
     Ok(Recovered { manifest, sizes, damage: None })
 }

@@ -34,7 +34,7 @@ pub(crate) const PAST_WINDOWS: u64 = 8;
 /// A waypoint is made after so many steps of a cut. That is about five seconds of work.
 const WAYPOINT_STEPS: u64 = 10;
 /// The names of its blobs begin so.
-pub(super) const PREFIX: &str = "interim-";
+pub(super) const PREFIX: &str = loft_store::INTERIM_PREFIX;
 /// With no aim, it goes on once it is behind by one part in so many of a cut's step.
 pub(crate) const STRIDES_IN_A_STEP: u64 = 16;
 
