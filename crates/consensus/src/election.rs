@@ -24,6 +24,8 @@ const TIMEOUT_TICKS: Range<usize> = 55..75;
 /// Long enough for a rival to finish both rounds of its election.
 const COURTESY_TICKS: usize = 50;
 const MAX_PATIENCE: usize = 4;
+/// A disk that took longer was stuck, which says nothing of the others.
+const MAX_DISK_TICKS: usize = 300;
 /// A silence that the leader came back from counts for a tick less after so many.
 const FORGETTING_TICKS: u64 = 50;
 
@@ -53,13 +55,21 @@ pub(crate) struct ElectionTimer {
     courtesy_ticks: Option<usize>,
     /// The longest silence that a leader has lately come back from, as on a loaded machine or a full line.
     lapse_ticks: usize,
+    /// How long this server's last write has taken since it heard a leader, if that was longer than a stall.
+    disk_ticks: usize,
 }
 
 impl ElectionTimer {
     pub fn new(seed: u64) -> Self {
         let rng = ChaCha8Rng::seed_from_u64(seed);
-        let mut timer =
-            ElectionTimer { rng, timeout_ticks: 0, patience: 1, courtesy_ticks: None, lapse_ticks: 0 };
+        let mut timer = ElectionTimer {
+            rng,
+            timeout_ticks: 0,
+            patience: 1,
+            courtesy_ticks: None,
+            lapse_ticks: 0,
+            disk_ticks: 0,
+        };
         timer.restart();
         timer
     }
@@ -96,7 +106,17 @@ impl ElectionTimer {
         self.lapse_ticks = self.lapse_ticks.max(lapse_ticks);
     }
 
+    pub fn note_disk(&mut self, ticks: usize) {
+        self.disk_ticks = if ticks > STALL_TICKS { ticks.min(MAX_DISK_TICKS) } else { 0 };
+    }
+
+    /// How much of a silence in an election may be the others' disks, going by its own.
+    pub fn disks_ticks(&self) -> usize {
+        2 * self.disk_ticks
+    }
+
     pub fn leader_heard(&mut self) {
+        self.disk_ticks = 0;
         if self.patience > 1 || self.courtesy_ticks.is_some() {
             self.patience = 1;
             self.restart();

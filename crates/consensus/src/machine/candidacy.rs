@@ -110,7 +110,8 @@ impl Consensus {
         if !is_synced && self.leader().is_none() {
             self.replica.end_silence();
         }
-        let silent_ticks = self.replica.silent_ticks();
+        let disks_ticks = if self.leader().is_none() { self.timer.disks_ticks() } else { 0 };
+        let silent_ticks = self.replica.silent_ticks().saturating_sub(disks_ticks);
         let is_due = self.sites.len() == 1
             || self.timer.is_due(self.place_of(self.me), silent_ticks)
                 && (self.is_fit || silent_ticks >= UNFIT_TICKS);

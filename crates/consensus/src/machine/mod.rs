@@ -175,6 +175,7 @@ impl Consensus {
     /// Reports that the record with this ticket, and all before it, are on disk.
     pub fn persisted(&mut self, ticket: u64) {
         if ticket > self.replica.outbox.synced() {
+            self.timer.note_disk((self.ticks - self.disk_tick) as usize);
             self.disk_tick = self.ticks;
         }
         self.replica.persisted(ticket);

@@ -16,6 +16,7 @@ pub struct Weather {
     /// The chance that a message is held for up to three seconds.
     pub straggling: f64,
     pub jitter_ms: u64,
+    pub least_sync_ms: u64,
     pub extra_sync_ms: u64,
 }
 
@@ -231,7 +232,8 @@ impl Cluster {
     }
 
     fn write(&mut self, me: usize, record: Bytes, ticket: Option<u64>) {
-        let done_ms = self.now_ms + 1 + self.rng.random_range(0..=self.weather.extra_sync_ms);
+        let sync_ms = self.weather.least_sync_ms + self.rng.random_range(0..=self.weather.extra_sync_ms);
+        let done_ms = self.now_ms + 1 + sync_ms;
         self.servers[me].writes.push_back(Write { done_ms, record, ticket });
     }
 

@@ -99,7 +99,8 @@ impl Run {
                 let mut chance = |most: f64| rng.random_range(-most..most).max(0.0);
                 let (loss, duplication, straggling) = (chance(0.3), chance(0.2), chance(0.3));
                 let (jitter_ms, extra_sync_ms) = (chance(150.0) as u64, chance(100.0) as u64);
-                self.cluster.weather = Weather { loss, duplication, straggling, jitter_ms, extra_sync_ms };
+                self.cluster.weather =
+                    Weather { loss, duplication, straggling, jitter_ms, extra_sync_ms, least_sync_ms: 0 };
             }
             19 if self.pick(3) == 0 => {
                 (0..n).for_each(|server| self.cluster.crash(server));

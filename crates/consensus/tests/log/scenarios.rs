@@ -94,6 +94,43 @@ fn voters_with_slow_disks_give_their_candidate_time_to_win() {
     assert!(terms.iter().sum::<u64>() <= 4 * 20, "{terms:?}");
 }
 
+/// How long it takes until an entry is committed, or a minute, if the leader dies as every disk turns slow.
+fn gap_on_slow_disks_ms(seed: u64, least_ms: u64, extra_ms: u64) -> u64 {
+    let (mut cluster, leader) = settled(&[3, 3, 3], seed);
+    (cluster.weather.least_sync_ms, cluster.weather.extra_sync_ms) = (least_ms, extra_ms);
+    cluster.crash(leader);
+    let (start_ms, before, mut asked) = (cluster.now_ms, cluster.committed.len(), 0);
+    while cluster.committed.len() == before && cluster.now_ms < start_ms + 60_000 {
+        if let Some(leader) = cluster.leader().filter(|_| asked < cluster.leaders.len()) {
+            cluster.propose(leader, 0);
+            asked = cluster.leaders.len();
+        }
+        cluster.run(10);
+    }
+    cluster.now_ms - start_ms
+}
+
+#[test]
+fn a_new_leader_commits_after_a_few_fsyncs_even_if_each_takes_seconds() {
+    for (least_ms, extra_ms) in [(1000, 200), (2000, 200), (2700, 200), (0, 3000), (1000, 2000)] {
+        let mut gaps_ms = Vec::from_iter((0..20).map(|seed| gap_on_slow_disks_ms(seed, least_ms, extra_ms)));
+        gaps_ms.sort();
+        let (median_ms, worst_ms, fsync_ms) = (gaps_ms[10], gaps_ms[19], least_ms + extra_ms);
+        println!("fsyncs of {least_ms} to {fsync_ms} ms: median {median_ms} ms, worst {worst_ms} ms");
+        assert!(median_ms <= 4 * fsync_ms && worst_ms <= 8 * fsync_ms, "{gaps_ms:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it has made way")]
+fn a_leader_stays_if_every_disk_is_as_slow_as_its_own() {
+    let (mut cluster, leader) = settled(&[3, 3, 3], 0);
+    cluster.weather.least_sync_ms = 4000;
+    cluster.propose(leader, 0);
+    cluster.run(5000);
+    assert_eq!(cluster.leader(), Some(leader), "it has made way");
+}
+
 #[test]
 fn a_line_that_holds_everything_up_now_and_then_never_changes_the_leader() {
     for least_ms in [10, 40, 150] {
