@@ -452,6 +452,32 @@ scenario(
   },
 );
 
+// This is a known issue, so it is expected to fail.
+scenario(
+  "a sign-out at a host that no node knows ends somebody else's sign-in at a host that is down",
+  { layout, people: 1 },
+  async ({ ann, cluster, openTab }) => {
+    const here = pageAt(cluster, 0).replace("127.0.0.1", "localhost");
+    const kari = await openTab(0, cluster.urlAt(1));
+    await openAs(kari, pageAt(cluster, 1), await addUser(cluster, "Kari", "editor"));
+    await kari.page.goto("about:blank");
+    // The browser now reaches both hosts, so it could link them.
+    await openAs(ann, here, await addUser(cluster, "Ann", "editor"));
+    const isThere = (url: URL) => url.hostname === "127.0.0.1";
+    await ann.page.context().route(isThere, (route) => route.abort());
+    await ann.choose("sign-out");
+    await ann.says("unfinished-sign-out", /^(?!.*yet to hear).*has not reached 127\.0\.0\.1/s);
+    await ann.page.close();
+    await (await cluster.native(1)).digest();
+    await kari.page.context().unroute(isThere);
+    await kari.page.goto(pageAt(cluster, 1));
+    await kari.the("secret").or(kari.the("me")).waitFor();
+    const isSignedOut = await kari.the("secret").isVisible();
+    assert.throws(() => assert(isSignedOut, "Kari is still signed in"), /still signed in/);
+    await kari.page.close();
+  },
+);
+
 scenario(
   "signing out ends what stands for the secret at a host which it cannot reach",
   { layout, people: 1 },

@@ -401,6 +401,17 @@ fn a_question_about_one_shape_reads_no_volume_of_work_elsewhere() {
 }
 
 #[test]
+#[should_panic(expected = "volumes were read")]
+fn nor_does_one_about_a_shape_that_was_once_tied_to_that_work() {
+    let mut yard = two_boxes();
+    yard.play(2, r#"{"op":"remove","constraint":"c"}"#);
+    (1..500).for_each(|x| _ = yard.play(2, &format!(r#"{{"op":"set","values":{{"A.x":{x}}}}}"#)));
+    yard.shelf.1 = 0;
+    yard.changes_to("B");
+    assert!(yard.shelf.1 <= 10, "{} volumes were read", yard.shelf.1);
+}
+
+#[test]
 fn a_cursor_is_refused_once_what_follows_it_is_not_all_kept() {
     let at_end = |yard: &Yard| Cursor::at_end(&yard.record.changes());
     let is_refused =

@@ -3,7 +3,7 @@
 use loft_layout::{Belated, Ruling, Writer};
 use loft_wire::ToCopy;
 
-use crate::script::{Script, define, set};
+use crate::script::{STREAM, Script, define, set};
 
 #[test]
 fn an_edit_shows_at_once_and_is_saved_when_the_feed_brings_it_back() {
@@ -207,4 +207,16 @@ fn a_backlog_takes_its_share_while_colleagues_edit_and_new_edits_are_not_paced()
     };
     assert!((1_000..3_500).contains(&sent_in_100_ms(true, true)));
     assert_eq!([sent_in_100_ms(false, true), sent_in_100_ms(true, false)], [5_000; 2]);
+}
+
+#[test]
+#[should_panic(expected = "one step has merged")]
+fn what_a_long_cut_held_back_is_merged_in_several_steps() {
+    let mut script = Script::open(|_| {});
+    let before = script.copy.vector().get(STREAM);
+    let missed = Vec::from_iter((0..20_000).map(|mm| script.colleague(&set("A.x", mm))));
+    script.queue(missed);
+    script.copy.advance(script.now_us);
+    let merged = script.copy.vector().get(STREAM) - before;
+    assert!(merged <= 10_000, "one step has merged {merged} edits");
 }

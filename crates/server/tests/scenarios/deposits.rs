@@ -433,3 +433,21 @@ fn one_server_releases_a_backlog_from_its_first_edit_though_the_sites_are_far_ap
     let is_new = |at: &loft_wire::Position| at.stream.server >= 3 && !before.contains(at);
     assert!(shown(&cluster).into_iter().filter(is_new).count() <= 1, "{before:?} {:?}", shown(&cluster));
 }
+
+#[test]
+#[should_panic(expected = "it has no news")]
+fn a_copy_has_news_while_its_long_backlog_is_released() {
+    let (mut cluster, [.., copy]) = after_a_long_day(3);
+    let colleague = cluster.open(4);
+    (0..3).for_each(|server| cluster.start(server));
+    cluster.until("the release has begun", |it| it.status(8).unseen_edits < 900);
+    cluster.save(colleague, create("News", 1));
+    let has_news = |it: &Cluster| it.copies[copy].get("News.x").is_some();
+    while !has_news(&cluster) && cluster.status(8).unseen_edits > 450 {
+        if cluster.copies[copy].connection.is_none() {
+            cluster.connect(copy, 8);
+        }
+        cluster.run(SECOND / 100);
+    }
+    assert!(has_news(&cluster), "it has no news, though half of all is released");
+}

@@ -1,11 +1,48 @@
-//! A data folder on a disk of some size. A write past that panics.
+//! A data folder on a disk of some size. A write past that panics. It counts what is read.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use loft_store::{Disk, DiskFile, Folder, Stamp};
+
+thread_local! {
+    static BYTES_READ: Cell<usize> = const { Cell::new(0) };
+}
+
+/// From the disks whose size is limited.
+pub fn bytes_read_by(work: impl FnOnce()) -> usize {
+    BYTES_READ.set(0);
+    work();
+    BYTES_READ.get()
+}
+
+struct Counted(Box<dyn DiskFile>);
+
+impl DiskFile for Counted {
+    fn size_bytes(&self) -> io::Result<u64> {
+        self.0.size_bytes()
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        BYTES_READ.set(BYTES_READ.get() + buffer.len());
+        self.0.read_at(offset, buffer)
+    }
+
+    fn write_at(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.0.write_at(offset, bytes)
+    }
+
+    fn truncate(&mut self, size_bytes: u64) -> io::Result<()> {
+        self.0.truncate(size_bytes)
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        self.0.sync()
+    }
+}
 
 pub struct SmallDisk {
     folder: Arc<Folder>,
@@ -40,7 +77,7 @@ impl Disk for SmallDisk {
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
-        self.folder.open(name)
+        Ok(Box::new(Counted(self.folder.open(name)?)))
     }
 
     /// Every new file ends with one, that of the manifest if not its own.

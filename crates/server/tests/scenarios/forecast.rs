@@ -104,3 +104,12 @@ fn what_came_in_a_patch_is_read_from_a_peer_once_one_is_in_reach() {
     assert_eq!((layout.get("A.x"), steps), (cluster.copies[west].layout.get("A.x"), 100));
     assert_ne!(layout.get("A.x"), Some(Value::Number(0)));
 }
+
+#[test]
+#[should_panic(expected = "portions were read")]
+fn the_first_forecast_in_a_long_cut_does_not_work_through_all_of_it() {
+    let (mut cluster, _) = crate::interim::after_a_long_cut(3);
+    let mut forecaster = begin(&mut cluster, 0);
+    let portions = catch_up(&mut cluster, 0, &mut forecaster);
+    assert!(portions <= 5, "{portions} portions were read");
+}

@@ -1,5 +1,7 @@
 //! An answer without a site is exact, and costs no more after a long cut.
 
+use std::fs;
+use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 
 use loft_layout::{Layout, Value};
@@ -33,7 +35,7 @@ fn without_the_east(cluster: &mut Cluster, server: usize) -> Layout {
 }
 
 /// The east is cut off. A laptop moves A offline, and the west then frees B and works on for minutes.
-fn after_a_long_cut(sites: usize) -> (Cluster, usize) {
+pub fn after_a_long_cut(sites: usize) -> (Cluster, usize) {
     let mut cluster = Cluster::tuned(sites, 1, forgetful);
     assert_eq!(cluster.parts(0).0.seek_without(&["2".into()]).err(), Some(Indispensable::Level));
     cluster.raise();
@@ -55,9 +57,33 @@ fn work_on(cluster: &mut Cluster, steps: i64) {
     }
 }
 
+fn waypoint_files(cluster: &Cluster, server: usize) -> Vec<PathBuf> {
+    let files = fs::read_dir(cluster.nodes[server].dir.path()).unwrap().map(Result::unwrap);
+    files
+        .filter(|it| it.file_name().to_string_lossy().starts_with("blob.interim-"))
+        .map(|it| it.path())
+        .collect()
+}
+
 fn has_waypoint(cluster: &Cluster, server: usize) -> bool {
-    let mut files = std::fs::read_dir(cluster.nodes[server].dir.path()).unwrap().map(Result::unwrap);
-    files.any(|file| file.file_name().to_string_lossy().starts_with("blob.interim-"))
+    !waypoint_files(cluster, server).is_empty()
+}
+
+#[test]
+fn a_sites_only_server_serves_during_a_cut_though_its_waypoint_is_damaged_or_gone() {
+    let (mut cluster, _) = after_a_long_cut(5);
+    work_on(&mut cluster, 100);
+    let harms: [fn(&Path); 2] =
+        [|it| fs::write(it, b"rotted on the disk").unwrap(), |it| fs::remove_file(it).unwrap()];
+    for harm in harms {
+        cluster.until("it has a waypoint", |it| has_waypoint(it, 1));
+        cluster.crash(1);
+        harm(&waypoint_files(&cluster, 1)[0]);
+        cluster.start(1);
+        cluster.until("it serves", |it| it.status(1).serving);
+        let [one, other] = [0, 1].map(|server| without_the_east(&mut cluster, server).digest());
+        assert_eq!(one, other);
+    }
 }
 
 #[test]
@@ -106,4 +132,23 @@ fn an_edit_from_before_an_interims_memory_takes_its_place() {
     let [one, other] = [0, 1].map(|server| without_the_east(&mut cluster, server));
     assert_ne!(one.get("A.x"), Some(Value::Number(0)));
     assert_eq!((one.get("B.x"), one.digest()), (one.get("A.x"), other.digest()));
+}
+
+#[test]
+#[should_panic(expected = "a start read")]
+fn a_start_reads_no_more_after_a_longer_cut() {
+    let mut cluster = Cluster::tuned(3, 1, |config| {
+        (config.segment_bytes, config.checkpoint_bytes) = (4_000, 4_000);
+    });
+    let copy = cluster.open(0);
+    cluster.save(copy, crate::copy::create("C", 0));
+    cluster.isolate(&[2]);
+    cluster.nodes[1].disk_bytes = Some(1 << 40);
+    let [early, late] = [200, 800].map(|steps| {
+        (0..steps).for_each(|step| cluster.save(copy, set("C.x", step)));
+        cluster.run(SECOND);
+        cluster.crash(1);
+        crate::disk::bytes_read_by(|| cluster.start(1))
+    });
+    assert!(late < 2 * early, "a start read {late} bytes, and {early} after a fifth of the cut");
 }

@@ -701,3 +701,31 @@ fn after_a_restart_the_rest_rule_without_a_lost_site_only_when_an_administrator_
     cluster.sync(reader);
     assert_eq!(["A.y", "B.x"].map(|it| cluster.copies[reader].get(it)), [Some(7_000), Some(2)]);
 }
+
+#[test]
+#[should_panic(expected = "a verdict took")]
+fn no_verdict_waits_long_for_a_server_to_be_moved() {
+    let mut cluster = Cluster::new(3, 3);
+    cluster.wan_us = SECOND / 25;
+    let arbiter = cluster.arbiter().unwrap();
+    let (home, moved) = ((arbiter + 3) % 9, (arbiter + 6) % 9);
+    let copy = cluster.open(home);
+    cluster.save(copy, create("A", 0));
+    let verdict_us = |cluster: &mut Cluster| {
+        let (before_us, count) = (cluster.now_us, cluster.copies[copy].verdicts.len());
+        let name = format!("S{count}");
+        cluster.edit(copy, create(&name, 0));
+        cluster.edit(copy, define(&format!("c{count}"), &format!("{name}.x = A.x")));
+        cluster.until("it has a verdict", |it| it.copies[copy].verdicts.len() > count);
+        cluster.now_us - before_us
+    };
+    let usual_us = (0..5).map(|_| verdict_us(&mut cluster)).last().unwrap();
+    begin(&mut cluster, &[moved / 3], &[moved]);
+    let mut worst_us = 0;
+    let is_over = |_: &usize| {
+        worst_us = worst_us.max(verdict_us(&mut cluster));
+        cluster.server(home).roster().is_retired(moved)
+    };
+    (0..200).find(is_over).expect("the change ends");
+    assert!(worst_us <= 2 * usual_us, "a verdict took {worst_us} µs, and not {usual_us}");
+}
