@@ -80,6 +80,14 @@ Seconds at the server, and after a + in the command. All papers had the same byt
 ‡ These probably include repeats after time limits, which a free machine would not have had. A server's figure has all else that it did meanwhile, which may explain the freeze's 14.
 Even at that load, a block's cut list at a million shapes took 1.9 and 2.4 s by the clock, and its sheets 4.4.
 
+## The generated script
+
+On a ship with a specification, its drags left hundreds of `short` problems: a unit's valve has about 25 mm to spare behind its reducer, and was dragged up to 140 towards it. Those drags now keep to the far side, and a script ends with none.
+
+Passing problems remain, since people drag units that others have untied for a moment. That race is the point of the script, so it stays. On 20,000 shapes, 8 of 34 moments had no problem with `--flat`, and 7 without.
+Beside that load at full size, 7 or 8 problems were listed at a time, and both releases that were tried were refused. The machine's load was 700, so each had time for few looks.
+A clear look says little of the point that follows it seconds later. Going straight to the next point while the problems keep changing should do better, and would store more states. It was not tried.
+
 ## What stands in the way
 
 - **A part's release still lists and digests the whole layout, on every server.** Servers compare those findings byte for byte, with 0.5.0 too. A point that names its part would end that, and needs a new message.
