@@ -103,3 +103,6 @@ The checkpoint has that time until the next cut, so a server fetches the volumes
 
 No replay reaches a name from before the horizon. There the first option applies, to writes that a colleague had named. If the trailing copy has forgotten who named one, it is watched, so the error is a needless notice.
 A write that was overwritten before the verdict, and named before the horizon, stays given up. It never showed again, and the colleague who named it had seen it and replaced it.
+
+Seed 2450003030 met that case once feeds were paced, and failed, since the simulator's rule had no word for it. A trace showed the tie in force when the name was settled, the horizon past it at the next cut, and the rejection two rulings later.
+The check now excuses such a write only if all four hold: the model gives it up under the rulings before the rejection, the rejected definition is older than each name, each name is older than a horizon that a ruling had shown, and the write had been overwritten. It is a known issue, with a test in `settlement/tests/lost.rs`.

@@ -1099,6 +1099,17 @@ fn so_it_does_if_the_write_had_been_overwritten_by_then() {
 }
 
 #[test]
+#[should_panic(expected = "she is not told")]
+fn and_even_if_the_name_has_left_the_stored_past() {
+    let mut office = with_a_write_displaced_through_a_tie(BEN, true);
+    office.edit(CY, "A.x 9");
+    office.people[CY].is_away = false;
+    office.settle();
+    reject_the_tie(&mut office);
+    assert!(is_ana_told(&mut office), "she is not told");
+}
+
+#[test]
 fn a_write_that_shows_again_is_not_lost_to_one_who_sees_it() {
     for forgets in [false, true] {
         let mut office = with_a_write_displaced_through_a_tie(BEN, forgets);

@@ -203,7 +203,13 @@ pub fn follow_the_rule(
     let made = history.saved.ones().map(|it| &history.edits[it].edit);
     let made = made.filter(|it| twins.fixed.contains(&it.priority()));
     let made = made.map(|edit| (edit, belated.iter().find(|it| it.0 == edit).map(|it| it.1))).collect();
-    let names = Names::with(&placed.edits, &rulings, cuts.collect(), Oustings { twins, made });
+    let names = Names::with(
+        &placed.edits,
+        &rulings,
+        cuts.collect(),
+        Oustings { twins: twins.clone(), made: Vec::clone(&made) },
+    );
+    let oustings = Oustings { twins, made };
     let is_given_up = |id: Id| {
         if [&losers, &winners].iter().any(|it| it.contains(&Key::Work(id))) {
             let winners = shown.iter().filter(|it| it.entry.id == id).filter_map(|it| it.entry.winner);
@@ -242,7 +248,15 @@ pub fn follow_the_rule(
     } else {
         "the inboxes followed the rule"
     });
-    let untold = Vec::from_iter(due.difference(&losers).filter(|it| !twice.contains(it)));
+    let mut untold = Vec::from_iter(due.difference(&losers).filter(|it| !twice.contains(it)));
+    untold.retain(|key| {
+        let is_beyond =
+            matches!(key, Key::Work(id) if was_given_up_beyond_reach(history, placed, &oustings, *id));
+        if is_beyond {
+            tally.path("a name that had left the stored past rested on a rejected tie");
+        }
+        !is_beyond
+    });
     ensure!(untold.is_empty(), Check::Inbox, "no inbox has {untold:?}");
 
     for OpenEntry { side, entry, grave } in &shown {
@@ -292,6 +306,39 @@ fn is_lost_in_reach(history: &History, edits: &[&Edit], at_rest: &Layout, entry:
     };
     let kept = Vec::from_iter(edits.iter().copied().filter(|edit| !is_dropped(edit)));
     losses(&kept, at_rest, person_of).keys.contains(&entry.key())
+}
+
+/// Whether a write had been given up and overwritten, and the names for it had left the stored past, when a definition from before
+/// them was rejected. Nothing can judge those names again.
+fn was_given_up_beyond_reach(history: &History, placed: &Placed, oustings: &Oustings, write: Id) -> bool {
+    let places = |edit: &Edit| {
+        Vec::from_iter(edit.parts().filter_map(|(at, op)| match op {
+            Op::Write { shape, field, .. } => Some((at, (shape.resolve(edit.priority()), field.clone()))),
+            _ => None,
+        }))
+    };
+    let Some((_, place)) = placed.edits.iter().flat_map(places).find(|it| it.0 == write) else {
+        return false;
+    };
+    history.rulings.iter().enumerate().any(|(nth, late)| {
+        let earlier = &history.rulings[..nth];
+        let Some(cut) = earlier.iter().rfind(|it| it.decision.cut.is_some()) else { return false };
+        let horizon_us = earlier.iter().flat_map(|it| &it.ruling.belated).map(|it| it.at_us).max();
+        let Some(first) = late.ruling.verdicts.rejected.iter().map(|it| it.id).min() else { return false };
+        let settled = Vec::from_iter(cut.cut.ones().map(|it| &history.edits[it].edit));
+        let is_beyond =
+            |it: &Edit| first < it.priority() && Some(it.time) <= horizon_us && settled.contains(&it);
+        let rulings = Vec::from_iter(earlier.iter().map(|it| it.ruling.clone()));
+        let then = Names::with(
+            &placed.edits,
+            &rulings,
+            Vec::new(),
+            Oustings { twins: oustings.twins.clone(), made: oustings.made.clone() },
+        );
+        then.gives_up(write)
+            && then.of(write).all(is_beyond)
+            && settled.iter().flat_map(|it| places(it)).any(|it| it.0 > write && it.1 == place)
+    })
 }
 
 /// Whether the cut of an op, or a later one, has shown its writer to have forked. No ruling then proves that a copy had it.
