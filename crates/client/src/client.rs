@@ -39,6 +39,10 @@ use crate::{free_core, heavy, turn_to_open};
 
 /// The most frames that are merged before a solve.
 const MAX_FRAMES_PER_SOLVE: usize = 1024;
+/// Requests that are already waiting may be made for this long between two turns of the copy.
+const TURN: Duration = Duration::from_millis(1);
+/// With so many edits unsaved, the servers set the pace, and making edits faster would only have them refused.
+const HURRIED_EDITS: usize = 4096;
 /// A copy that cannot keep up opens all the same.
 const MAX_CATCHING_UP_SOLVES: usize = 64;
 
@@ -118,6 +122,8 @@ pub struct Client {
     timer: Pin<Box<Sleep>>,
     /// The copy has input that it has not advanced past.
     has_input: bool,
+    /// When the sockets were last written and read.
+    polled: Instant,
     /// The node of the last connection.
     in_use: usize,
     opened_apart: Option<SystemTime>,
@@ -208,6 +214,7 @@ impl Client {
             epoch,
             timer: Box::pin(tokio::time::sleep_until(epoch)),
             has_input: true,
+            polled: epoch,
             in_use: 0,
             opened_apart: None,
             saved_before_opening: Vec::new(),
@@ -429,6 +436,12 @@ impl Client {
             self.upgrade.take().map(Upgrade::finish).transpose()?;
             self.step().await?;
         }
+    }
+
+    /// Whether a request that is already waiting may be made before [`next`](Self::next) is awaited again. A burst of edits
+    /// then goes out in a message each millisecond, and not in one for each.
+    pub fn may_wait_for_turn(&self) -> bool {
+        self.polled.elapsed() < TURN && self.unsaved() < HURRIED_EDITS
     }
 
     /// Like [`next`](Client::next), but fails where waiting is pointless, as when the token has expired.
@@ -712,6 +725,7 @@ impl Client {
 
     /// Any input but the timer.
     fn poll_news(&mut self, context: &mut Context) -> Poll<Result<()>> {
+        self.polled = Instant::now();
         if let Some(Poll::Ready(stored)) = self.storing.as_mut().map(|storing| storing.poll_unpin(context)) {
             self.storing = None;
             let (folder, has_changed_journal) = stored??;

@@ -197,6 +197,13 @@ impl Session {
             {
                 break Some(input);
             }
+            if self.client.may_wait_for_turn()
+                && !self.answers.is_full()
+                && let Ok(line) = input.try_recv()
+            {
+                self.handle(line).await?;
+                continue;
+            }
             self.answers.flush()?;
             tokio::select! {
                 biased;

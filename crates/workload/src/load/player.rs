@@ -89,7 +89,7 @@ impl Player {
                 command = commands.recv() => match command {
                     Some(Command::Play(line)) => {
                         self.play(line).await?;
-                        if !commands.is_empty() {
+                        if !commands.is_empty() && !self.client.may_wait_for_turn() {
                             self.give_copy_a_turn().await?;
                         }
                     }
@@ -105,7 +105,7 @@ impl Player {
         }
     }
 
-    /// Has the copy send and merge between two lines that are both due, as `loft client` does.
+    /// Has the copy send and merge amid lines that are all due, as `loft client` does.
     async fn give_copy_a_turn(&mut self) -> Result<()> {
         tokio::task::yield_now().await;
         tokio::select! {
