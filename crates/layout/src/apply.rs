@@ -8,7 +8,7 @@ use crate::edit::start_of;
 use crate::finger::Finger;
 use crate::verdicts::{Definition, EarlyEnd};
 use crate::writers::Progress;
-use crate::{Edit, Id, Layout, Op, Priority, Ref, WrittenBy};
+use crate::{CarriedKeep, Edit, Id, Layout, Op, Priority, Ref, WrittenBy};
 
 /// With fewer writes, too few waits for memory overlap to pay for reading everything twice.
 const ANTICIPATE_FROM_WRITES: usize = 8;
@@ -158,11 +158,7 @@ impl Layout {
                 }
             }
             Op::Remove { constraint, keep } => {
-                let version = context.next_removal();
-                let keep = keep.as_deref().and_then(|keep| {
-                    let attr = self.kept_attr(keep, edit).filter(|&attr| self.wins_slot(attr, version))?;
-                    Some(self.claim_slot(attr, keep, edit, version))
-                });
+                let keep = self.take_carried(context, keep.as_deref());
                 self.remove(constraint.resolve(edit), keep);
             }
             Op::Delete { shape } => self.delete(shape.resolve(edit)),
@@ -206,7 +202,18 @@ impl Layout {
         }
     }
 
-    fn await_verdict(&mut self, context: &Context, id: Id) {
+    /// Counts a removal, and gives the keep that it carries its slot, if that wins.
+    pub(crate) fn take_carried(
+        &mut self,
+        context: &mut Context,
+        keep: Option<&CarriedKeep>,
+    ) -> Option<(Attr, Keep)> {
+        let (version, keep) = (context.next_removal(), keep?);
+        let attr = self.kept_attr(keep, context.edit).filter(|&attr| self.wins_slot(attr, version))?;
+        Some(self.claim_slot(attr, keep, context.edit, version))
+    }
+
+    pub(crate) fn await_verdict(&mut self, context: &Context, id: Id) {
         if !context.accepted {
             self.put_on_record(id);
         }

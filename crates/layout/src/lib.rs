@@ -49,6 +49,7 @@ mod posts;
 pub mod raw;
 mod readings;
 mod records;
+mod redefining;
 mod registry;
 mod removed;
 mod replacements;

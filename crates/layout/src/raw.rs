@@ -196,6 +196,8 @@ impl<'a> Raw<'a> {
         fn clash(con: Con) -> Option<Rejection> = clash;
         /// The compiled template that a relation stands for.
         fn form(relation: RelationId) -> &'a Form = forms.form;
+        /// What that was compiled from.
+        fn template(relation: RelationId) -> &'a Template = forms.template;
         /// A constraint as plain data.
         fn constraint_record(con: Con) -> ConstraintRecord = constraint_record;
         /// Its view. One [flow](Solver::flow) serves any number.

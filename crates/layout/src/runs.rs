@@ -38,11 +38,20 @@ impl Layout {
         &mut self,
         context: &mut Context,
         mut first: usize,
-        ops: &[Op],
+        mut ops: &[Op],
         mut before: impl FnMut(&mut Self, &Op),
     ) {
         let together_from_ops = Tuning::current().together_from_ops;
-        for run in ops.chunk_by(|one, next| Run::of(one) == Run::of(next)) {
+        while let Some(run) = ops.chunk_by(|one, next| Run::of(one) == Run::of(next)).next() {
+            if let [removal @ Op::Remove { keep, .. }, definition, rest @ ..] = ops
+                && let Some(con) = self.redefined_by(context, [removal, definition])
+            {
+                before(self, removal);
+                let keep = self.take_carried(context, keep.as_deref());
+                self.redefine(context, con, keep, (op_priority(context.edit, first + 1), definition));
+                (first, ops) = (first + 2, rest);
+                continue;
+            }
             let is_long = run.len() >= together_from_ops;
             match Run::of(&run[0]) {
                 Run::Writes if is_long => self.write_together(context, first, run),
@@ -63,7 +72,7 @@ impl Layout {
                     }
                 }
             }
-            first += run.len();
+            (first, ops) = (first + run.len(), &ops[run.len()..]);
         }
     }
 

@@ -5,7 +5,7 @@ mod runs;
 use std::collections::{BTreeMap, BTreeSet};
 
 use loft_layout::raw::{Context, Slot, op_priority, start_of};
-use loft_layout::{CarriedKeep, Edit, Id, Layout, Op, Priority};
+use loft_layout::{CarriedKeep, Edit, Id, Layout, Op, Priority, Tuning};
 use loft_solver::{Attr, Keep, Rank};
 
 use self::runs::Run;
@@ -89,7 +89,8 @@ pub(crate) struct Stepper<'a, 'b> {
 }
 
 /// Says whether to apply an op, and must accept writes, removals and deletions. It is told if that is a deletion whose constraints
-/// it has seen removed, though the layout still has them. The layout may also lack the definitions just before a definition.
+/// it has seen removed, though the layout still has them. At a definition, the layout may also lack the definitions just before it, or still have the
+/// constraint whose place it takes.
 pub(crate) trait Admit: FnMut(&Layout, Priority, &Op, bool) -> bool {}
 
 impl<T: FnMut(&Layout, Priority, &Op, bool) -> bool> Admit for T {}
@@ -107,8 +108,13 @@ impl Stepper<'_, '_> {
         }
         // Removals that the author did not know of shift the versions of all that follow in the edit.
         let mut shifted = matches!(self.rule, Rule::Placed { .. });
-        let mut first = start_of(&edit.ops);
-        for run in edit.ops.chunk_by(|one, next| Run::of(one) == Run::of(next)) {
+        let (mut first, mut ops) = (start_of(&edit.ops), &edit.ops[..]);
+        let is_long = edit.ops.len() >= Tuning::current().frame_from_ops;
+        while let Some(run) = ops.chunk_by(|one, next| Run::of(one) == Run::of(next)).next() {
+            if is_long && self.redefine(&mut context, (first, ops), shifted, &mut admit) {
+                (first, ops) = (first + 2, &ops[2..]);
+                continue;
+            }
             if !self.apply_together(&mut context, (first, run), &mut admit) {
                 for (priority, op) in (first..).map(|at| op_priority(base, at)).zip(run) {
                     if admit(self.layout, priority, op, false) {
@@ -116,7 +122,7 @@ impl Stepper<'_, '_> {
                     }
                 }
             }
-            first += run.len();
+            (first, ops) = (first + run.len(), &ops[run.len()..]);
         }
         self.layout.raw_mut().release_templates(context);
     }

@@ -90,6 +90,29 @@ impl Solver {
         freed.into_iter().for_each(|node| self.plan_only_at(node));
     }
 
+    /// Does what removing an active constraint with a keep would, and enforcing one of the same relation and attributes in
+    /// its place. Its group and its body stay whole.
+    pub fn redefine(&mut self, con: Con, priority: Priority, gap: i64, keep: Option<(Attr, Keep)>) {
+        let follower = self.graph.node(con.0, 0);
+        self.guarded(None, |solver| {
+            solver.recall_spared();
+            // A definition that is granted and rises turns nothing.
+            if priority > solver.priority(con) && solver.settled_output(con.0) == Some(follower) {
+                solver.groups.parts.stir_constraint(&solver.graph, con.0);
+            } else {
+                solver.groups.parts.touch_constraint(&solver.graph, con.0);
+            }
+            solver.bodies.make_stale(con.0);
+        });
+        self.graph.restate(con.0, priority, gap);
+        self.newest.list(priority, follower, self.graph.tuning.part_edges.into());
+        self.graph.adjustable(con.0).for_each(|node| self.bodies.log.changed(self.graph.nodes[node].attr()));
+        keep.into_iter().for_each(|(attr, keep)| self.set_keep(attr, Some(keep)));
+        // A wish that the definition outranks is refused, however it has risen.
+        let is_refused = self.graph.definition(con.0) > self.graph.wish(follower);
+        self.groups.parts.risen.pop_if(|(_, node)| is_refused && *node == follower);
+    }
+
     /// Whether the constraint is enforced.
     pub fn is_active(&self, con: Con) -> bool {
         self.graph.constraints[con.0].attached != 0

@@ -212,6 +212,20 @@ impl Graph {
         handle
     }
 
+    /// Gives a constraint another priority and gap.
+    pub fn restate(&mut self, handle: u32, priority: Priority, gap: i64) {
+        let constraint = &mut self.constraints[handle];
+        self.stamps.release(constraint.defined);
+        if constraint.gap == WIDE_GAP {
+            self.wide_gaps.remove(&handle);
+        }
+        (constraint.defined, constraint.gap) =
+            (self.stamps.acquire(priority), gap.try_into().unwrap_or(WIDE_GAP));
+        if constraint.gap == WIDE_GAP {
+            self.wide_gaps.insert(handle, gap);
+        }
+    }
+
     /// Makes a constraint inactive, once the lists of all its attributes have been given up.
     #[inline]
     pub fn abandon(&mut self, handle: u32) {

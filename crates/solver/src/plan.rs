@@ -5,6 +5,7 @@
 //! parts at that junction disagree about who computes it, and it is followed until all agree. However many changes
 //! there were, no constraint turns twice.
 
+use crate::bodies::towards_root;
 use crate::risen::MOST_RISEN;
 use crate::slab::NONE;
 use crate::{Attr, Con, Priority, Rank, Solver};
@@ -172,9 +173,7 @@ impl Solver {
     /// The wish at whose step the attribute was taken, or `None` if it is locked or held. A keep counts as the wish that
     /// it stands above.
     pub fn taken_at(&mut self, attr: Attr) -> Option<Priority> {
-        Some(self.rank_of(attr))
-            .filter(|rank| *rank != Rank::LOCKED && rank.tier().is_none())
-            .map(|rank| rank.wish)
+        wish_of(self.rank_of(attr))
     }
 
     pub(crate) fn rank_of(&mut self, attr: Attr) -> Rank {
@@ -189,6 +188,22 @@ impl Solver {
     pub fn taken_by(&mut self, con: Con) -> (Attr, Option<Priority>) {
         let node = self.rooted_output(con.0);
         let attr = self.graph.nodes[node].attr();
-        (attr, self.taken_at(attr))
+        let rank = self.graph.constraints[con.0].is_rigid().then(|| self.rank_from_entry(node)).flatten();
+        debug_assert!(rank.is_none_or(|rank| rank == self.rank_of(attr)));
+        (attr, wish_of(rank.unwrap_or_else(|| self.rank_of(attr))))
     }
+
+    /// The rank of a node whose body is rooted at a source, from the way there. That spares a walk over a group of one part.
+    fn rank_from_entry(&self, node: u32) -> Option<Rank> {
+        let (graph, parts) = (&self.graph, &self.groups.parts);
+        let body = &self.bodies.slab[graph.nodes[node].body];
+        (body.driver == NONE && parts.is_settled() && parts.is_at_rest(graph, node)).then_some(())?;
+        let granted = towards_root(graph, node).filter(|&(node, up)| graph.node(up, 0) == node);
+        Some(granted.map(|(_, up)| graph.priority(up).into()).fold(graph.wish(body.entry).rank, Rank::max))
+    }
+}
+
+/// `None` for the rank of what is locked or held.
+fn wish_of(rank: Rank) -> Option<Priority> {
+    (rank != Rank::LOCKED && rank.tier().is_none()).then_some(rank.wish)
 }

@@ -384,6 +384,15 @@ impl Run {
                 };
                 self.solver.set_pin(attr, self.random.random_ratio(1, 3).then_some(pin));
             }
+            (48 | 67..71, Some(con)) => {
+                if self.random.random() {
+                    self.solve_and_compare();
+                }
+                let kept = if self.random.random() { self.solver.term(con, 0) } else { attr };
+                let keep = self.random.random_bool(0.7).then(|| (kept, self.keep()));
+                let (priority, gap) = (self.priority(), self.gap());
+                self.solver.redefine(con, priority, gap, keep);
+            }
             (66, _) if self.has_pins => self.check_holds(),
             _ => {
                 let (value, priority) = (self.value(), self.priority());

@@ -4,7 +4,8 @@ use loft_layout::raw::{Slotted, Statement, check_term_count, shorthand};
 use loft_layout::{
     Field, Hold, MAX_NAMED, Op, Reason, Ref, Refusal, Template, Value, attribute_name, split_attribute,
 };
-use loft_solver::RelationId;
+use loft_solver::{Con, RelationId};
+use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
 use super::curtain::check_free;
@@ -90,10 +91,23 @@ impl Draft<'_> {
             let is_rule = !statement.is_one_way() || solver.holds(con, solver.term(con, 0));
             return Err(if is_rule { refusal.offering(typed.as_rule()) } else { refusal });
         }
+        self.follow_definition(con, may_turn_a_gear, &mut FxHashSet::default())
+    }
+
+    /// Follows what a constraint that has just been enforced moves. `gearless` has some groups that are known to have no gears.
+    pub(super) fn follow_definition(
+        &mut self,
+        con: Con,
+        may_turn_a_gear: bool,
+        gearless: &mut FxHashSet<Option<u32>>,
+    ) -> Result<(), Refusal> {
         let solver = self.layout.raw().solver();
-        let holds = solver.holds(con, solver.term(con, 0));
-        let terms = || solver.terms(con).take(solver.adjustable(con));
-        let gears = if may_turn_a_gear || !holds { self.gears_near(terms()) } else { Vec::new() };
+        let (follower, mut gears) = (solver.term(con, 0), Vec::new());
+        let (holds, group) = (solver.holds(con, follower), solver.group_of(follower));
+        if (may_turn_a_gear || !holds) && !gearless.contains(&group) {
+            gears = self.gears_near(solver.terms(con).take(solver.adjustable(con)));
+            gearless.extend(gears.is_empty().then_some(group));
+        }
         if !holds {
             self.moved += 1;
             if self.changed < MOST_CHANGES_FOLLOWED {
@@ -240,6 +254,15 @@ impl Draft<'_> {
 
     /// Makes the template over these shapes, and adds it to the edit if it is not there yet.
     pub(super) fn template(&mut self, source: &Source, names: &Named) -> Result<(RelationId, i64), Refusal> {
+        let (template, gap) = self.template_for(source, names)?;
+        let relation = self.layout.raw_mut().acquire_template(&template)?;
+        let stated = self.state_template(relation, template);
+        self.layout.raw_mut().release_template(relation);
+        stated.map(|_| (relation, gap))
+    }
+
+    /// That template, and the gap.
+    pub(super) fn template_for(&self, source: &Source, names: &Named) -> Result<(Template, i64), Refusal> {
         let slotted = |attribute: &str| {
             let (shape, field) = split_attribute(attribute)?;
             let stray = || {
@@ -258,12 +281,7 @@ impl Draft<'_> {
             computes: source.computes.map(slotted).transpose()?,
             ..Template::default()
         };
-        let (template, gap) = self.spell(source.statement, names, template)?;
-
-        let relation = self.layout.raw_mut().acquire_template(&template)?;
-        let stated = self.state_template(relation, template);
-        self.layout.raw_mut().release_template(relation);
-        stated.map(|_| (relation, gap))
+        self.spell(source.statement, names, template)
     }
 
     /// The number of a template in this edit, to which it is added if need be.

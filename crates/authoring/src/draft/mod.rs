@@ -12,6 +12,7 @@ mod order;
 mod origin;
 mod post;
 mod readings;
+mod redefine;
 mod relate;
 mod removals;
 mod rivals;
@@ -33,7 +34,7 @@ use loft_layout::{
     Value, Writer,
 };
 use loft_solver::RelationId;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::naming::Exposed;
 pub use self::order::has_unrecorded_order;
@@ -405,12 +406,21 @@ impl Draft<'_> {
 
     fn batch(&mut self, items: &[Request], depth: usize) -> Result<(), Refusal> {
         let (all, mut fetched, mut items) = (items, 0, items.iter().enumerate().peekable());
-        let mut singly_upto = 0;
+        let (mut singly_upto, mut gearless) = (0, FxHashSet::default());
         loop {
             if let Some(&(index, _)) = items.peek().filter(|it| it.0 >= fetched && all.len() > FETCHED_OPS) {
                 fetched = all.len().min(index + FETCHED_OPS);
                 self.fetch(&all[index..fetched]);
             }
+            if let Some(&(index, _)) = items.peek()
+                && let [removal, definition, ..] = &all[index..]
+                && let Some(made) = self.redefine([removal, definition], &mut gearless)
+            {
+                made.map_err(|refusal| Refusal { item: Some(index + 1), ..refusal })?;
+                items.nth(1);
+                continue;
+            }
+            gearless.clear();
             let removals = std::iter::from_fn(|| items.next_if(|(_, item)| removals::only_removes(item)));
             self.remove_together(&removals.collect::<Vec<_>>())?;
             let Some((index, item)) = items.next() else { return Ok(()) };

@@ -8,7 +8,14 @@ use rand_chacha::ChaCha8Rng;
 /// The ways to compute each of `A`'s attributes from other shapes.
 const LINKS: [&[&str]; 7] = [
     &["A.x = B.x + 100", "A.x = B.right + 20"],
-    &["A.y = B.y", "A.cy = B.cy", "2 * A.y = 3 * B.y", "A.y := B.x + 5"],
+    &[
+        "A.y = B.y",
+        "A.y = B.y + 3",
+        "50 * A.y = B.y + 3",
+        "A.cy = B.cy",
+        "2 * A.y = 3 * B.y",
+        "A.y := B.x + 5",
+    ],
     &["A.w = B.w", "A.w := max(B.h, C.h)"],
     &["A.h = B.h + C.h", "A.h = B.h"],
     &["A.load := B.x * C.w / 100"],
@@ -69,6 +76,25 @@ pub fn tune(tuning: Tuning) {
     (0..).map(Tuning::draw).find(|()| Tuning::current() == tuning);
 }
 
+/// Replaces some constraints, mostly with the same but for a gap and an id.
+fn relinking(random: &mut ChaCha8Rng, layout: &Layout) -> Request {
+    let mut all = Vec::from_iter(layout.constraints().map(|it| (it.name().into_owned(), it.eq())));
+    all.sort();
+    let count = random.random_range(2..60);
+    let mut items = Vec::new();
+    for (old, eq) in Vec::from_iter(all.choose_multiple(random, count).cloned()) {
+        let gap = eq.rsplit_once(" + ").filter(|it| it.1.parse::<u32>().is_ok());
+        let eq = match gap {
+            Some((rest, _)) if random.random_ratio(7, 8) => format!("{rest} + {}", random.random_range(1..4)),
+            _ => eq,
+        };
+        let constraint = if random.random() { old.clone() } else { format!("c{}", random.random::<u32>()) };
+        items.push(Request::Remove { constraint: old });
+        items.push(Request::Define { constraint, eq, adjust: None, computes: None });
+    }
+    Request::Batch(items)
+}
+
 fn any_request(random: &mut ChaCha8Rng, layout: &Layout, most: usize) -> Request {
     let raw = layout.raw();
     let mut shapes = Vec::from_iter(raw.shapes().map(|it| raw.shape_given_name(it).to_owned()));
@@ -81,6 +107,9 @@ fn any_request(random: &mut ChaCha8Rng, layout: &Layout, most: usize) -> Request
         let stem = shapes.choose(random).unwrap().split_inclusive('_').next().unwrap().to_owned();
         shapes.retain(|it| it.starts_with(&stem));
         return Request::Batch(shapes.into_iter().map(|shape| Request::Delete { shape }).collect());
+    }
+    if random.random_ratio(1, 4) {
+        return relinking(random, layout);
     }
     if random.random() {
         shapes.shuffle(random);

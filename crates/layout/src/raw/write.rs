@@ -23,6 +23,10 @@ impl RawMut<'_> {
     forward! {
         /// Applies one op.
         fn apply_op(context: &mut Context, priority: Priority, op: &Op) = apply_op;
+        /// The constraint that one op removes, if the next only gives it another id and gap, and can take its place.
+        fn redefined_by(context: &Context, ops: [&Op; 2]) -> Option<Con> = redefined_by;
+        /// Removes such a constraint with a keep, and applies the definition.
+        fn redefine(context: &Context, con: Con, keep: Option<(Attr, Keep)>, definition: (Id, &Op)) = redefine;
         /// Ends an edit's ops, whether it is kept or not.
         fn release_templates(context: Context) = release_templates;
         /// Lets the rest of an edit name what is behind a curtain.
@@ -91,7 +95,9 @@ impl RawMut<'_> {
         fn barred_by_other_freezes(edit: Id, ties: &[Con]) -> Vec<Con> = barred_by_other_freezes;
         /// The keep that removing a constraint at `priority` must carry, if it is active. Solve first.
         fn keep_for(con: Con, priority: Priority) -> Option<CarriedKeep> = keep_for;
-        /// The same, given what the constraint has [taken](loft_solver::Solver::taken_by).
+        /// What an active constraint computes, and the wish at which that was taken. Solve first.
+        fn taken_by(con: Con) -> (Attr, Option<Priority>) = solver.taken_by;
+        /// The keep for its removal, given what the constraint has [taken](loft_solver::Solver::taken_by).
         fn keep_on(taken: (Attr, Option<Priority>), priority: Priority) -> CarriedKeep = keep_on;
         /// The attribute that a carried keep is for, if it still exists.
         fn kept_attr(keep: &CarriedKeep, edit: Priority) -> Option<Attr> = kept_attr;

@@ -25,6 +25,8 @@ const MOST_FORERUNNERS: usize = 32;
 
 /// The index of a removal, what it removes, and the index of what replaces that, if anything does.
 type Removal = (usize, Reserved, Option<usize>);
+/// Some attributes, in order.
+type Role = smallvec::SmallVec<[(Id, Field); 2]>;
 
 /// The replacements in an edit that does not state them yet. Ops are given by their indices.
 #[derive(Clone, Debug, Default)]
@@ -82,9 +84,12 @@ fn ids_of(given: &str, id: Id) -> [String; 2] {
 }
 
 /// A constraint's follower alone, and all that it adjusts.
-fn roles(adjustable: impl Iterator<Item = (Id, Field)>) -> [BTreeSet<(Id, Field)>; 2] {
-    let all = Vec::from_iter(adjustable);
-    [all.iter().take(1).cloned().collect(), all.into_iter().collect()]
+fn roles(adjustable: impl Iterator<Item = (Id, Field)>) -> [Role; 2] {
+    let mut all = Role::from_iter(adjustable);
+    let follower = all.iter().take(1).cloned().collect();
+    all.sort_unstable();
+    all.dedup();
+    [follower, all]
 }
 
 impl Layout {
@@ -145,10 +150,14 @@ impl Layout {
                 .map(|(_, it)| ids_of(&it.name, it.id).iter().find_map(|id| Some(new.remove(&**id)?.0))),
         );
         let by_role = std::cell::LazyCell::new(|| {
-            BTreeMap::from_iter(new.values().flat_map(|&(at, con)| self.roles_of(con).map(|role| (role, at))))
+            FxHashMap::from_iter(
+                new.values().flat_map(|&(at, con)| self.roles_of(con).map(|role| (role, at))),
+            )
         });
-        let successor = |record: &ConstraintRecord| {
-            let form = compile(&record.template).ok()?;
+        let mut forms = FxHashMap::default();
+        let mut successor = |record: &ConstraintRecord| {
+            let form = forms.entry(record.template.clone()).or_insert_with(|| compile(&record.template).ok());
+            let form = form.as_ref()?;
             let terms = form.terms.iter().take(form.relation.adjustable());
             let roles = roles(terms.map(|(slot, field)| (record.shapes[*slot], field.clone())));
             roles.iter().find_map(|role| by_role.get(role).copied())
@@ -203,7 +212,7 @@ impl Layout {
         forerunners
     }
 
-    fn roles_of(&self, con: Con) -> [BTreeSet<(Id, Field)>; 2] {
+    fn roles_of(&self, con: Con) -> [Role; 2] {
         let places = self.solver.terms(con).take(self.solver.adjustable(con)).map(|attr| self.place(attr));
         roles(places.map(|(shape, field)| (self.shapes.id(shape), field.clone())))
     }

@@ -53,6 +53,36 @@ impl Stepper<'_, '_> {
         true
     }
 
+    /// Applies the first two of some ops, if they only give a constraint another gap and an id that no other has. Returns whether it did.
+    pub(super) fn redefine(
+        &mut self,
+        context: &mut Context,
+        (first, ops): (usize, &[Op]),
+        shifted: bool,
+        admit: &mut impl Admit,
+    ) -> bool {
+        let [removal @ Op::Remove { constraint, keep }, definition @ Op::Define { name, .. }, ..] = ops
+        else {
+            return false;
+        };
+        let con = self.layout.raw_mut().redefined_by(context, [removal, definition]);
+        let is_free = |con: &Con| self.layout.raw().constraints_given(name).all(|it| it == *con);
+        let Some(con) = con.filter(|it| is_free(it) && !matches!(self.rule, Rule::Carried)) else {
+            return false;
+        };
+        let (old, [at, id]) =
+            (constraint.resolve(context.edit), [0, 1].map(|it| op_priority(context.edit, first + it)));
+        admit(self.layout, at, removal, false);
+        let keep = self.keep_of(context, at, (old, None), keep.as_deref(), shifted);
+        if admit(self.layout, id, definition, false) {
+            self.deferred.basins.note_definition(id);
+            self.layout.raw_mut().redefine(context, con, keep, (id, definition));
+        } else {
+            self.layout.raw_mut().remove(old, keep);
+        }
+        true
+    }
+
     fn define_all(&mut self, context: &mut Context, (first, run): (usize, &[Op]), admit: &mut impl Admit) {
         let mut from = 0;
         for (at, op) in run.iter().enumerate() {

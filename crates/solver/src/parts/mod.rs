@@ -335,6 +335,13 @@ impl Parts {
         self.touch_part(part, graph.node(constraint, 0));
     }
 
+    /// Follows up a change in a constraint's definition that leaves the plan as it is.
+    pub fn stir_constraint(&mut self, graph: &Graph, constraint: u32) {
+        let part = self.part_of(graph, constraint);
+        self.forget_summary(part);
+        self.stir_part(part);
+    }
+
     /// Follows up a constraint that has ceased to be rigid, which changes no claim and not the plan.
     pub fn loosen(&mut self, graph: &Graph, constraint: u32) {
         let part = self.part_of(graph, constraint);
