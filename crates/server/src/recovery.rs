@@ -154,7 +154,7 @@ pub fn start(
         Machine::Judge(Judge::default()),
         Machine::Inbox(Pager { folder: folder.clone(), page_bytes: cx.config.window_bytes / 16 }),
         Machine::Scrub(Scrubber { folder }),
-        Machine::Pack,
+        Machine::Pack(Default::default()),
         Machine::Files(None),
     ];
     let mut server = Server::new(cx, (shelf, safe), replay.feed, progress, replay.consensus, runs, disk);

@@ -38,7 +38,7 @@ pub use self::library::{Stacks, is_volume};
 pub(crate) use self::live::{Live, LiveTask};
 pub(crate) use self::log::{Condition, Log, LogTask, Synced};
 pub(crate) use self::lookups::Lookups;
-pub(crate) use self::pack::PackTask;
+pub(crate) use self::pack::{PackTask, Packer};
 pub(crate) use self::rebuild::RebuildTask;
 pub(crate) use self::scrub::{Candidate, DAMAGE_BLOB, Finding, ScrubTask, Scrubber};
 pub(crate) use self::trailing::{Loan, Need, Progress, Settler, TrailingTask};
@@ -284,7 +284,7 @@ pub(crate) enum Machine {
     Judge(Judge),
     Scrub(Scrubber),
     Inbox(Pager),
-    Pack,
+    Pack(Packer),
     Files(Option<Box<dyn Cabinet>>),
 }
 
@@ -417,7 +417,7 @@ impl Machine {
                 (Machine::Judge(judge), Task::Judge(task)) => results.extend(judge.run(task, is_behind)?),
                 (Machine::Inbox(pager), Task::Inbox(task)) => results.push(pager.run(task)?),
                 (Machine::Scrub(scrubber), Task::Scrub(task)) => results.extend(scrubber.run(task)?),
-                (Machine::Pack, Task::Pack(task)) => results.push(task.run()?),
+                (Machine::Pack(packer), Task::Pack(task)) => results.push(packer.run(task)?),
                 (Machine::Files(cabinet), Task::Files(task)) => results.extend(task.run(cabinet.as_mut())),
                 _ => panic!("a job was given to another lane's worker"),
             }

@@ -11,6 +11,8 @@ use crate::PeerMessage;
 
 /// Higher levels gain little on edits, and take longer than a fast line would. See journal/one-way-to-fetch.md.
 const LEVEL: Compression = Compression::new(3);
+/// A larger message is not kept for the next site.
+const MOST_KEPT_BYTES: usize = 1 << 20;
 
 #[derive(Debug)]
 pub(crate) enum PackTask {
@@ -24,13 +26,29 @@ impl From<PackTask> for Task {
     }
 }
 
-impl PackTask {
-    pub(super) fn run(self) -> Result<Finished, Failure> {
-        Ok(match self {
+/// A large item goes to each other site, and all that its author does next waits for it. So it is deflated once.
+#[derive(Default)]
+pub(crate) struct Packer {
+    /// The last message that was deflated, before and after.
+    last: Option<(Vec<u8>, Bytes)>,
+}
+
+impl Packer {
+    fn deflate(&mut self, plain: Vec<u8>) -> io::Result<Bytes> {
+        if let Some((_, packed)) = self.last.as_ref().filter(|(last, _)| *last == plain) {
+            return Ok(packed.clone());
+        }
+        let packed = Bytes::from(all_of(ZlibEncoder::new(&plain[..], LEVEL))?);
+        self.last = (plain.len() <= MOST_KEPT_BYTES).then(|| (plain, packed.clone()));
+        Ok(packed)
+    }
+
+    pub(super) fn run(&mut self, task: PackTask) -> Result<Finished, Failure> {
+        Ok(match task {
             PackTask::Pack { to, transfer, message, deflates } => {
                 let plain = postcard::to_stdvec(&message)?;
-                let packed = if deflates { all_of(ZlibEncoder::new(&plain[..], LEVEL))? } else { plain };
-                Finished::Packed { to, transfer, packed: packed.into() }
+                let packed = if deflates { self.deflate(plain)? } else { plain.into() };
+                Finished::Packed { to, transfer, packed }
             }
             PackTask::Unpack { from, transfer, pieces, inflates } => {
                 let packed = pieces.concat();
@@ -45,4 +63,26 @@ impl PackTask {
 fn all_of(mut source: impl Read) -> io::Result<Vec<u8>> {
     let mut bytes = Vec::new();
     source.read_to_end(&mut bytes).map(|_| bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn a_message_that_comes_again_is_not_deflated_again_and_each_has_its_own_bytes() {
+        let (random, mut packer) = (&mut rand_chacha::ChaCha8Rng::seed_from_u64(1), Packer::default());
+        let mut last = (Vec::new(), Bytes::new());
+        for _ in 0..200 {
+            let plain = Vec::from_iter((0..random.random_range(1..3)).map(|_| random.random_range(0..2)));
+            let packed = packer.deflate(plain.clone()).unwrap();
+            assert_eq!(packed, all_of(ZlibEncoder::new(&plain[..], LEVEL)).unwrap());
+            assert_eq!(packed.as_ptr() == last.1.as_ptr(), plain == last.0);
+            last = (plain, packed);
+        }
+        packer.deflate(vec![0; MOST_KEPT_BYTES + 1]).unwrap();
+        assert!(packer.last.is_none());
+    }
 }
