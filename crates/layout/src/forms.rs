@@ -1,5 +1,6 @@
 //! The templates in use, each compiled once and counted.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use loft_solver::{RelationId, Solver};
@@ -41,6 +42,12 @@ impl Forms {
         self.entries.resize(self.entries.len().max(relation.0 as usize + 1), None);
         self.entries[relation.0 as usize] = Some(Entry { template, form, uses: 1 });
         Ok(relation)
+    }
+
+    /// What a template compiles to. That is done only if it is not in use.
+    pub fn compiled(&self, template: &Template) -> Option<Cow<'_, Form>> {
+        let known = self.by_template.get(template).map(|&relation| Cow::Borrowed(self.form(relation)));
+        known.or_else(|| compile(template).ok().map(Cow::Owned))
     }
 
     /// Takes one more use.

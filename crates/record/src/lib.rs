@@ -50,5 +50,9 @@ pub enum Error {
 }
 
 fn encode(value: &impl serde::Serialize) -> bytes::Bytes {
-    postcard::to_stdvec(value).expect("rows are plain data").into()
+    // Most rows fit here, and so take one allocation.
+    match postcard::to_slice(value, &mut [0; 1024]) {
+        Ok(bytes) => bytes::Bytes::copy_from_slice(bytes),
+        Err(_) => postcard::to_stdvec(value).expect("rows are plain data").into(),
+    }
 }

@@ -181,6 +181,7 @@ impl<'a> Statement<'a> {
     /// Where a last constant starts, what replaces it, and its value, if `fill` would spell it the same.
     fn gap(&self) -> Option<(usize, &'static str, i64)> {
         let (before, number) = self.source.rsplit_once(' ')?;
+        number.starts_with(|first: char| first == '-' || first.is_ascii_digit()).then_some(())?;
         let gap = parse_mm(number).ok().filter(|&gap| gap != 0 && format_mm(gap) == number)?;
         if let Some(left) = before.strip_suffix('=') {
             return Some((left.len(), BARE_GAP, gap));

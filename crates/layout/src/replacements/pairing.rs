@@ -15,7 +15,6 @@ use rustc_hash::FxHashMap;
 use super::{Premise, Proviso, Reserve, Reserved};
 use crate::checks::CheckRecord;
 use crate::edit::{op_priority, start_of};
-use crate::equation::compile;
 use crate::records::ConstraintRecord;
 use crate::registry::derived;
 use crate::{Edit, Field, Id, Layout, MAX_NEW_OPS, Op, Priority, Ref};
@@ -154,10 +153,8 @@ impl Layout {
                 new.values().flat_map(|&(at, con)| self.roles_of(con).map(|role| (role, at))),
             )
         });
-        let mut forms = FxHashMap::default();
-        let mut successor = |record: &ConstraintRecord| {
-            let form = forms.entry(record.template.clone()).or_insert_with(|| compile(&record.template).ok());
-            let form = form.as_ref()?;
+        let successor = |record: &ConstraintRecord| {
+            let form = self.forms.compiled(&record.template)?;
             let terms = form.terms.iter().take(form.relation.adjustable());
             let roles = roles(terms.map(|(slot, field)| (record.shapes[*slot], field.clone())));
             roles.iter().find_map(|role| by_role.get(role).copied())

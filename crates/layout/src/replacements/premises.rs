@@ -10,7 +10,6 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::edit::{op_priority, start_of};
-use crate::equation::compile;
 use crate::{Field, FreezeView, Id, Layout, Op, Priority, Reason, Ref, Rejection, Subject};
 
 /// One premise about one of the shapes that an op names.
@@ -52,7 +51,7 @@ impl Layout {
         for (index, op) in ops.iter().enumerate() {
             let (shapes, terms, is_restated) = match op {
                 Op::Template(template) => {
-                    forms.push(std::cell::LazyCell::new(|| compile(template)));
+                    forms.push(std::cell::LazyCell::new(|| self.forms.compiled(template)));
                     continue;
                 }
                 Op::Define { shapes, .. } | Op::Check { shapes, .. }
@@ -62,7 +61,7 @@ impl Layout {
                     continue;
                 }
                 Op::Define { template, shapes, .. }
-                    if let Some(Ok(form)) = forms.get(*template as usize).map(|it| &**it) =>
+                    if let Some(Some(form)) = forms.get(*template as usize).map(|it| &**it) =>
                 {
                     // If a freeze hides all that it could compute, it is barred.
                     (shapes, form.terms[usize::from(form.relation.adjustable() == 1)..].to_vec(), false)
