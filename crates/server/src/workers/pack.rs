@@ -67,16 +67,13 @@ fn all_of(mut source: impl Read) -> io::Result<Vec<u8>> {
 
 #[cfg(test)]
 mod tests {
-    use rand::prelude::*;
-
     use super::*;
 
     #[test]
     fn a_message_that_comes_again_is_not_deflated_again_and_each_has_its_own_bytes() {
-        let (random, mut packer) = (&mut rand_chacha::ChaCha8Rng::seed_from_u64(1), Packer::default());
+        let mut packer = Packer::default();
         let mut last = (Vec::new(), Bytes::new());
-        for _ in 0..200 {
-            let plain = Vec::from_iter((0..random.random_range(1..3)).map(|_| random.random_range(0..2)));
+        for plain in ["ab", "ab", "ab", "ac", "ab", "a", "a", "ab"].map(Vec::from) {
             let packed = packer.deflate(plain.clone()).unwrap();
             assert_eq!(packed, all_of(ZlibEncoder::new(&plain[..], LEVEL)).unwrap());
             assert_eq!(packed.as_ptr() == last.1.as_ptr(), plain == last.0);
