@@ -69,8 +69,9 @@ fn spoilt(mut items: Vec<Request>, random: &mut ChaCha8Rng) -> Vec<Request> {
 }
 
 #[test]
-fn an_author_who_enforces_definitions_together_makes_the_same_edit_or_refusal() {
+fn an_author_who_enforces_definitions_together_or_in_place_makes_the_same_edit_or_refusal() {
     let (seeds, mut outcomes) = (std::env::var("LOFT_SEEDS").map_or(30, |it| it.parse().unwrap()), [0; 2]);
+    let mut redefinitions = 0;
     for seed in 0..seeds {
         Tuning::draw(seed);
         let [random, other] = &mut [seed, !seed].map(ChaCha8Rng::seed_from_u64);
@@ -82,18 +83,22 @@ fn an_author_who_enforces_definitions_together_makes_the_same_edit_or_refusal() 
                 Request::Define { .. } => Request::Batch(vec![it.clone()]),
                 _ => it.clone(),
             };
+            let (relinks, mut efforts) = (matches!(items.first(), Some(Request::Remove { .. })), Vec::new());
             let ways = [(Tuning::SHIPPED, items.iter().map(apart).collect()), (Tuning::current(), items)];
             let [singly, together] = ways.map(|(tuning, items)| {
                 tune(tuning);
                 let mut layout = layout.clone();
                 let made = layout.author(Writer::from_random(3), 0, &Request::Batch(items));
+                efforts.push(layout.effort());
                 (made.map(|it| (it.edit, it.moved)), checked_digest(&mut layout, seed), layout.size())
             });
             assert_eq!(together, singly, "seed {seed}");
+            redefinitions += u64::from(relinks && efforts[1] < efforts[0]);
             outcomes[usize::from(singly.0.is_ok())] += 1;
         });
     }
     assert!(outcomes.iter().all(|&it| it > seeds), "only {outcomes:?} were refused and made");
+    assert!(redefinitions > seeds, "only {redefinitions} edits gave gaps in place");
 }
 
 #[test]
