@@ -1,7 +1,7 @@
 # Small edits beside large ones, on cores of their own
 
 **Problem.** With 96 copies on 32 cores, [most of the tail](what-large-edits-still-cost.md) is copies waiting for each other's cores. That hides what a person with a machine of their own waits for.
-This entry has a measure without that, its first figures, and profiles. **Nothing was made faster, and every target is missed.** The designs at the end are neither built nor timed.
+This entry has a measure without that, its first figures, a trace and profiles. Relinking and bursts have since become about twice as quick, and **every target is still missed.**
 
 ## The measure
 
@@ -17,50 +17,91 @@ Those have eight cores, and the servers the other 24. One of the six also makes 
 | `scatter` | **200, 206, 182** | 60 | 317, 328, 338 | 143, 133, 135 | 162, 183, 172 |
 
 A stall is the longest time from an edit being due to its being applied on its own copy. Each copy makes one every 2 ms or so, so that is about how long it stood still.
-Beyond the wire and one stall, the longest edit took 30 ms more for relinking, 75 to 90 for pastes and 130 to 160 for scattered moves. We take that to be the author's next edits queueing behind the large one again, at servers and receivers, and did not trace it.
+Beyond the wire and one stall, the longest edit took 30 ms more for relinking, 75 to 90 for pastes and 130 to 160 for scattered moves. We took that to be queueing at servers. It is mostly a second stall, at the receiver.
 
 - A burst's 1,500 edits count as small, and are a third of all. So its p99 is the time to make them, 75 to 100 µs each, and not what others wait.
 - Engines waited 50 to 85 ms a second for a core, with or without large edits. Runs are short, with five large edits each. No copy is a tab, and the servers feed only six.
 - On a machine at a load of 130, a mix of the kinds had a p99 of 1,738. The measure needs an idle one.
 
-## Where the time goes
+## From author to last copy
 
-`perf record --call-graph dwarf` of `large --rounds 3 --seconds 3`, which now has a server's allocator and times the record too. This was one run, on the loaded machine and under the profiler, so trust only the proportions.
+A [patch](../experiments/scattered/probe.patch) has each copy and server log the clock as a large edit passes. This is one idle run of 16 s of `paste,shift,scatter,relink` at `99ae77fb`, with every edit of each kind, in ms.
 
-| ms | author | receiver | trailing copy | record |
+| | KB; deflated | the author stands still | sent, vetted and saved | deflated | the wire | saved at the far sites | the last receiver stands still | in all |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| block move | 57; 1 | 7 to 9 | 3 to 4 | 3 to 4 | 41 | 2 | 2 | 60 to 64 |
+| deletion | 39; 1 | 24, 27 | 6, 3 | 4, - | 40 | 2 | 13, 23 | 90, 96 |
+| relinking | 45; 8 | 44 to 64 | 3 to 6 | 1 to 4 | 41 | 1 to 6 | 24 to 37 | 122 to 149 |
+| paste | 304; 25 | 62, 52 | 20, 17 | 7, 4 | 41 | 9, 7 | 49, 32 | 192, 156 |
+| scattered move | 172 to 237; 117 to 132 | 165, 108, 103, 98 | 7 to 9 | 9 to 16 | 41 | 5 to 7 | 123, 84, 77, 60 | 347, 264, 248, 224 |
+
+- **The two stalls are 73 to 94% of all that is above the wire,** but for a block move, where they are half. Nothing waits for a round trip, and no engine stood still for over 7 ms.
+- An edit that is due as its author's stall begins has all of a row. The p99 is the 30th worst of a second's edits. The author makes one every 2 ms, and receives five in that time. So the p99 is about the larger of the row less 60 ms, and the wire plus the longer stall less 12.
+- So **60 ms allow a stall of 30, and both stalls and the servers 80 together. 50 allow 20 and 70.**
+- A real copy takes 1.3 to 2 times what `large` shows. Its caches are cold, and an author also notes its own work for its inbox, which was a tenth of its time.
+- A paste's verdicts stop its author once more, for up to 13 ms.
+
+## One copy
+
+`large --rounds 5 --seconds 3` on an idle machine, in ms. Figures from a loaded machine and under the profiler were twice these, and up to three times for ordinary edits.
+
+| | author | receiver | trailing copy | record |
 |---|--:|--:|--:|--:|
-| scattered move | 186 | 122 | 222 | 2 |
-| relinking | 113 | 40 | 86 | 0.5 |
-| paste | 86 | 34 | 50 | 0 |
-| deletion | 34 | 22 | 296 | **129** |
-| ten frames of a drag | 88 | 19 | 107 | 13 |
-| an ordinary edit, at 20,000 a second | | | 0.0118 | 0.0029 |
+| scattered move; the worst of five | 57; 115 | 38; 78 | 75; 117 | 1 |
+| relinking | 61 | 22 | 47 | 0.2 |
+| paste | 40 | 16 | 23 | 0 |
+| deletion | 17 | 11 | 132 | **72** |
+| ten frames of a drag | 49 | 11 | 58 | 8 |
+| an ordinary edit, at 20,000 a second | | | 0.0044 | 0.0012 |
 
-Earlier figures left the record out. With it a deletion costs the lane 19 times a receiver, and a drag 6. Ordinary edits come to 68,000 a second, where the target is 100,000.
+**A wrong guess.** We had put the lane at 68,000 ordinary edits a second, from the loaded machine, and planned to move the record to another thread. Idle, two runs gave 179,000 and 159,000.
+That leaves out reading the log and writing volumes, and is no measure of a cluster. But the lane's own work is not what holds one under 100,000, so the record stays where it is.
 
-| of the lane's time on ordinary edits, from 975 samples | % |
+## What was built
+
+Each pair is one idle run, by turns. `large` printed the same checksums.
+
+| change | measured on | before | after |
+|---|---|--:|--:|
+| a new gap in place | relinking: author; receiver; trailing copy | 61; 22; 47 | 19; 7; 16 |
+| | the same traced: the author's stall; in all | 44 to 64; 122 to 149 | 18 to 21; 85 to 105 |
+| a turn each millisecond | a burst: p99; the longest stall | 183; 150 | 102; 58 |
+
+**A new gap.** A removal and a definition over the same terms left a group as it was, after splitting it, joining it, and planning it twice at an author. The solver now restamps the constraint.
+If that computed its follower, nothing is planned at all, since a granted definition that rises turns nothing. The keep's rank comes from the way up to the body's source, and not from a walk over the group.
+An author looks for a group's gears once, and compiles no template that is in use. These were not timed apart. In the profile before, the splits and joins were 23% of an author's time, the plans 11, the rank 13, the gears 9 and the pairing 13.
+The plain way is taken while any constraint waits or an import is being raised, for texts, gears and what a freeze holds, and for a template's first use in an edit. An author also takes it in a layout with relations. So one person's typed gap gains nothing.
+
+**A burst** had two sends and a merge for each edit. `loft client` and the player now take waiting requests for a millisecond between turns. A lone edit goes at once.
+With 4,096 edits unsaved they take turns as before, so that a long script is not refused sooner. What is left is 39 µs an edit, where 60 ms would allow 12.
+
+**A large item is deflated once** for all sites, where each had waited for both. It should halve that column. Rows of the record that fit a kilobyte take one allocation, and an equation with no gap no longer formats an error to find that out.
+
+## Scattered moves: tried, and not kept
+
+Such a move changes 377,000 attributes, a third of those that are tied. A receiver plans 10,000 groups again (32% of its time), and gives lines to bodies that have not moved before (55%). The first move settles 96,000 bodies and lines, and the eighth 25,000.
+We took it to be waiting for memory. [The patch](../experiments/scattered/locality.patch) runs each design on its own copy, by turns. These are eight moves on a loaded machine.
+
+| | ms |
 |---|--:|
-| the record: deflating 12, encoding rows 8 | 27 |
-| the solve that ends a cut | 12 |
-| encoding each edit again for the annals, and each row for its size; decoding edits | 5; 5 |
-| finding the writes that no longer show | 9 |
-| `Recorder::begin` | 8 |
-| `still_sources`, nearly all of it walks upstream | 6 |
-| making the writes | 6 |
-| sorting by `settling_order` | 2 |
-| the notes' ordered map | 3 |
+| as it is, twice | 677, 664 |
+| parts planned in the order of their nodes | 669 |
+| bodies settled in that order | 653 |
+| both | 661 |
+| parts in order, and the memory around the next one fetched | 619 |
+| both in order, and the memory around each large still body fetched | 620 |
+| all four | 590 |
 
-We expected allocations to lead, and no allocator's function is among the first fourteen. Copying bytes leads, at 7%. Much of the encoding is in `extend_from_slice`, which postcard calls for each number of a priority.
-The rise on ordinary traffic from 39 to 53 ms a second was not traced. One build gave 24 to 42 here by the seed, so compare such figures only on one seed, by turns.
+Order gains nothing, and fetching an eighth, so most of it is work and not waiting. That eighth would be 15 ms of a p99 of 200, and rests on a group's nodes lying together, as they do only if they were made together.
 
-## What to try, in order
+## What stands in the way
 
-`large` prints a checksum of all rows, corrections, checkpoints and volumes' names, so each of the first four must leave that as it is.
+| target | now | why |
+|---|---|---|
+| 60 ms beside scattered moves | stalls of 83 to 120 and 53 to 108 | Each copy visits every node of a third of the ship. A plan over bodies in place of nodes would visit several times fewer, and is another solver. It would not spare the first move's lines |
+| 50 ms beside pastes | stalls of 52 to 61 and 30 to 44 | Both profiles are flat. An author reads equations (33%), applies them (25), makes shapes (14) and looks along pipes (9). Even with no text it would stand still for longer than a receiver, which is over the 20 allowed. Only small loads get under that |
+| 60 ms beside relinking | stalls of 20 and 17 to 27 | With the wire that is 60 at best |
+| 60 ms beside bursts | 39 µs an edit | Flat: drafting, the inbox's watch, encoding, and merging each edit's echo and verdict |
+| a deletion at 3 times a receiver | 19 | Its bytes are fixed by the stored forms: graves 37% of the trailing copy, keeps and notes 39, the row 11. Deflating them is 45% of the record, which alone is three times a receiver |
 
-1. **Encode rows into one buffer for each cut,** and slice that. Each row now grows a vector from nothing. Keep an edit's bytes for the annals where they are in the plain form, and sort by a key that is worked out once. At most 15% together.
-2. **Deflate a run's four volumes side by side,** by the layout's `Crew`. That takes up to 9% off the lane's clock, and no processor time.
-3. **Write the record a cut behind, on another thread.** That is all 27%, and with the first would about reach the target. But `Record::write` asks the settled layout which shapes are there, and every checkpoint, loan and watcher must wait for it. The cut would have to hand over those answers with its rows.
-4. **`gears_in`** goes through every gear of the layout whenever its walk gives up, as it does in a large group. That was about a tenth of an author's drafting. Keep each group's gears.
-5. **A scattered move** is the worst case. Solving is 58% of a receiver's time over all kinds, led by `Parts::hang` and `list_ports`, and the author solves too. No shortcut is in sight, and the 60 ms allow a tenth of today's excess.
-6. **A burst** makes a send for each edit, since the player, like `loft client`, gives the copy a turn between two lines. Give it one each millisecond. The sends' share was not measured apart.
-7. **Relinking** splits and joins a group for each link. A replacement that changes only a gap could keep it.
+`gears_in` goes through every gear of the layout when its walk gives up, as it does in a large group. That is nearly half of drafting an ordinary `set`, which is some microseconds, and no part of any tail.

@@ -58,4 +58,4 @@ Opening with an eighth to spare, as the prototype did, only put the stall off.
 
 ## Not done
 
-The record is still encoded and deflated on the trailing copy's thread, and small edits settle no faster than they did.
+The record is still encoded and deflated on the trailing copy's thread. [On an idle machine](small-edits-on-cores-of-their-own.md#one-copy) that is a fifth of 6 µs an edit.
