@@ -105,4 +105,5 @@ No replay reaches a name from before the horizon. There the first option applies
 A write that was overwritten before the verdict, and named before the horizon, stays given up. It never showed again, and the colleague who named it had seen it and replaced it.
 
 Seed 2450003030 met that case once feeds were paced, and failed, since the simulator's rule had no word for it. A trace showed the tie in force when the name was settled, the horizon past it at the next cut, and the rejection two rulings later.
-The check now excuses such a write only if all four hold: the model gives it up under the rulings before the rejection, the rejected definition is older than each name, each name is older than a horizon that a ruling had shown, and the write had been overwritten. It is a known issue, with a test in `settlement/tests/lost.rs`.
+The check now excuses such a write only if all four hold: the model gives it up under the rulings before the rejection, the rejected definition was settled and is older than each name, each name is older than a horizon that a ruling had shown, and the write had been overwritten. It is a known issue, with a test in `settlement/tests/lost.rs`.
+So the check is looser than it was, and the system is unchanged. A second reader found that it first excused a tie that was rejected on arrival too.

@@ -308,8 +308,8 @@ fn is_lost_in_reach(history: &History, edits: &[&Edit], at_rest: &Layout, entry:
     losses(&kept, at_rest, person_of).keys.contains(&entry.key())
 }
 
-/// Whether a write had been given up and overwritten, and the names for it had left the stored past, when a definition from before
-/// them was rejected. Nothing can judge those names again.
+/// Whether a write had been given up and overwritten, and the names for it had left the stored past, when a settled definition from
+/// before them was rejected. Nothing can judge those names again.
 fn was_given_up_beyond_reach(history: &History, placed: &Placed, oustings: &Oustings, write: Id) -> bool {
     let places = |edit: &Edit| {
         Vec::from_iter(edit.parts().filter_map(|(at, op)| match op {
@@ -324,8 +324,10 @@ fn was_given_up_beyond_reach(history: &History, placed: &Placed, oustings: &Oust
         let earlier = &history.rulings[..nth];
         let Some(cut) = earlier.iter().rfind(|it| it.decision.cut.is_some()) else { return false };
         let horizon_us = earlier.iter().flat_map(|it| &it.ruling.belated).map(|it| it.at_us).max();
-        let Some(first) = late.ruling.verdicts.rejected.iter().map(|it| it.id).min() else { return false };
         let settled = Vec::from_iter(cut.cut.ones().map(|it| &history.edits[it].edit));
+        let was_settled = |id: &Id| settled.iter().any(|it| it.priority() == id.with_part(0));
+        let rejected = late.ruling.verdicts.rejected.iter().map(|it| it.id);
+        let Some(first) = rejected.filter(was_settled).min() else { return false };
         let is_beyond =
             |it: &Edit| first < it.priority() && Some(it.time) <= horizon_us && settled.contains(&it);
         let rulings = Vec::from_iter(earlier.iter().map(|it| it.ruling.clone()));
