@@ -28,6 +28,8 @@ QUIC may now hold an acknowledgement for a round trip, up to 80 ms. We did not m
 
 ## The beat
 
+A beat now only lengthens the period of [rounds](one-cadence.md), which need no wall clock. This is how it first worked.
+
 Everything after the log happens once for each fsync. So one gate there thins out all the rest, and an edit passes it only twice. Letting the engine sleep between turns would save more wake-ups, but an edit takes seven turns.
 Beats lie on the wall clock. Otherwise a site's three servers would each move the majority at a different moment, and bundles and the feed would go three times in a beat. A wrong clock costs only that.
 

@@ -1,12 +1,12 @@
 # One cadence
 
 **Problem.** [What is left of a server's time](what-a-packet-costs.md) is packets, fsyncs and wake-ups. Rounds on a timer save 30% at 4 ms, but an edit then waits twice, and the p99 may not get worse.
-**Nothing here is built,** since wrong answers came first. These are the counts, a model, and the design that it supports. No process was timed.
+`server/src/cadence.rs` now has rounds that other sites' bundles draw into step. A busy server has 285 fsyncs a second in place of 660, at the same p99 in virtual time.
 
-## The count
+## The count before
 
 `loft-sim delays --seconds 3 --copies 96 calm one-machine`, for one server in a second. `one-machine` has hops of 0.1 to 0.5 ms and fsyncs of 0.4 to 1.4, in place of 1 and 0.7.
-The simulator lacks the 1.5 ms that `node/src/lanes.rs` keeps between fsyncs, so we added those to `Paths::sync` for all but the last row.
+The simulator lacked the 1.5 ms that `node/src/lanes.rs` kept between fsyncs, so we added those to `Paths::sync` for all but the last row.
 
 | | p50 / p99, `calm` | `one-machine` | fsyncs | packets within the site | to other sites | a copy's packets |
 |---|--:|--:|--:|--:|--:|--:|
@@ -15,7 +15,7 @@ The simulator lacks the 1.5 ms that `node/src/lanes.rs` keeps between fsyncs, so
 | three, `--far-flung` | 158.6 / 161.0 | 155.4 / 157.8 | 656 | 2,515 | 606 | 926 |
 | three, 500 a second, 45 copies | 47.2 / **50.0** | 44.6 / 46.8 | 454 | 1,332 | 495 | 654 |
 | six, 530 a second, 54 copies | 47.2 / 48.4 | 44.7 / 46.1 | 479 | 1,118 | 797 | 704 |
-| the first row, as the simulator is | 48.7 / 50.5 | | 1,234 | 3,570 | 611 | 1,201 |
+| the first row, as the simulator was | 48.7 / 50.5 | | 1,234 | 3,570 | 611 | 1,201 |
 
 - `one-machine` has the real median, 46.7. The real p99 is 3.5 ms higher, presumably for the processors that the simulator leaves out.
 - A server has 10.7 copies, so in the first row those have 11,600 packets, both ways, and its peers 3,100. **The feed is most of the cost,** and its sends follow the fsyncs.
@@ -50,19 +50,47 @@ We dropped one simpler rule without a trial: a single gate, at which a late bund
 
 ## In the server
 
-The model has no neighbours, so whether a site's three servers keep in step is the first thing to try.
+The model's rule did not work as it stood. With neighbours it gave 444 fsyncs a second, and a worse p99. A trace showed why: each fsync's jitter went into the next turn and across the wire, and a round then began between two sites' bundles.
+We made each choice a number and tried 190 random mixtures, on round trips of 78.4 to 85 ms. These are single runs of `one-machine` with 18 copies, each against the mixture that was best then.
 
-- One `Cadence` in `Context` decides when `write_log` hands its records over, and when `show` may promote the site's own batches. Records still join the task in each poll, which keeps their order. A task with a condition, a bookmark or anything else but items and consensus records goes at once.
-- Count the period from when the site's batches were last *shown*. That takes a majority's word, so neighbours agree on it within a hop, with no clock and no new message.
-- The period grows with the greater of all edits a second and three times the site's own, so that one busy site keeps to its line's 1.5 Mbit/s. A beat only lengthens it.
-- `LOG_INTERVAL`, the beat's sleep, `Beat::wait_us` and `hold_us`, and `Lines::turn_us` go. All three paths send abreast, and turns remain only on a full line. 0.5.0 still sends `Company::Later`.
-- Batches stay as they are. A server has 333 edits a second, so one batch a round saves few packets, and needs a hop's lead over the fsync.
-- Handouts already ride on word of what is held, and are the quickest way round a dead path. Their own deadline must only move past the round.
-- A second feed that waits 4 ms would be written to in every round.
+| choice | p99, ms | fsyncs | kept |
+|---|--:|--:|---|
+| the model's second row, with 36 copies | 49.0 | 444 | |
+| patience of 3 ms, easing of 60% from the **last** bundle, and batches that leave 60% of a period apart | 48.1 | 286 | yes |
+| the turn follows a late leaving by all of it, or by none, in place of 30% | 48.8; 48.5 | 288 | no |
+| no wait of 0.5 ms for the last neighbour's word | 48.9 | 293 | no |
+| batches 1 ms apart, in place of 0.3 | 48.5 | 286 | no |
+| no batch in the first 35% of a period | 48.1, with 70 packets fewer | 286 | yes |
+| or in the first 60%: the mean of those mixtures | 1.5 worse | | no |
+
+- **Batches were a wait after all.** An edit that waits 1 ms for its batch and then misses a round is the p99. They are now held while no round would take them, and hardly at all just before one.
+- **Waiting for every site that was lately heard fails at six sites.** A site with 500 edits a second has none in a sixth of its rounds, so most rounds waited in vain: 50.2 ms. A missing site now only raises the easing to 80%, which gave 48.8.
+  One easing of 70% for both cases is simpler, and was 0.3 ms worse over five wires.
+- **Nearer sites' bundles could wait longer,** by what their wire is shorter. With `--far-flung` that saved 1% of the fsyncs at three sites and 10% at six. Not kept.
+- **Holding other sites' batches for the last word too** makes one feed of a round, and saves 11% of a copy's packets. It cost 0.5 ms of p99 over five wires. Not kept.
+- **Holding the site's own batches for the next round's feed** saves 9% of them. But on a full line no feed comes, and they took 16.8 ms to their own site, where a test allows 15. They wait 3 ms as before, and not at all on a full line, where 3 ms still gave 15.2.
+- **Three paths abreast need more bundles than turns did,** and took a line to 1.6 Mbit/s. Rulings no longer get a bundle of their own, since the consensus log brings them too. With that a line carries 1.45, against 1.32 before.
+  This is what keeps the period from being shorter. Two paths of three would leave one far server to wait for both neighbours, so a slow one would delay it. We did not try that.
+- The p99 moves by 1.5 ms with the wire, by how well a whole number of rounds fits. Over five wires its mean is that of before.
+
+`LOG_INTERVAL`, the beat's sleep and its wall clock, `batch_interval_us` and the turns of a clear line are gone. A beat only lengthens the period.
+
+| 18 copies, a server's second | p50 / p99 before | now | fsyncs before; now | packets to peers |
+|---|--:|--:|--:|--:|
+| three sites, 3,000 edits a second, `one-machine` | 46.5 / 48.5 | 46.1 / 48.1 | 659; 285 | 3,104; 1,957 |
+| the same, `calm` | 49.7 / 51.7 | 49.4 / 51.9 | 659; 280 | 3,104; 1,946 |
+| six sites, `one-machine` | 46.7 / 48.7 | 46.7 / **49.4** | 645; 282 | 3,689; 2,473 |
+| three at 500 a second, 45 copies, `calm` | 47.2 / 50.0 | 46.8 / 48.1 | 454; 467 | 1,827; 1,630 |
+| six at 530 a second, 54 copies, `one-machine` | 44.7 / 46.1 | 44.4 / 45.9 | 479; 493 | 1,915; 1,892 |
+
+The figures from before are those of the first table, so the first three rows had 96 copies.
+
+**A light load gains nothing.** The calm test allows the slowest edit 50 ms at 500 edits a second, which leaves 3.8 ms for all waits. Edits are then 2 ms apart, so a round seldom has two.
+With a period of 2 ms and a patience of 1.6, six sites had 364 fsyncs in place of 493, and the slowest edit at three took 51.7 ms.
 
 ## The line of 0.3 Mbit/s
 
-The slowest edit in seconds, by `loft-sim delays calm --copies 18 --mbit 0.3`. The test has the rate of 3,000.
+Before the rounds, the slowest edit in seconds, by `loft-sim delays calm --copies 18 --mbit 0.3`. The test has the rate of 3,000.
 
 | edits a second | 4 s | 8 s | TCP, 4 s | TCP, 8 s |
 |--:|--:|--:|--:|--:|
@@ -72,5 +100,12 @@ The slowest edit in seconds, by `loft-sim delays calm --copies 18 --mbit 0.3`. T
 | 3,050 | 8.6 | 18.4 | **15.4** | 24.8 |
 | the test's limit | 10.7 | 21.3 | 14.2 | 24.8 |
 
-So any change of timing has about an even chance of failing it, and such a line must catch up sooner first. A site fetches from one other at a time.
-A second purpose beside `FarGap` could ask the third site while a full line brings the first answer. A request already leaves out what is arriving, and early items already wait for the rest. Reports name purposes, so it needs a level.
+So any change of timing had about an even chance of failing it. A site fetched from one other at a time, and left its second line idle.
+It now asks a third site while a full line brings the first answer. A request already leaves out what is arriving, and early items already wait for the rest.
+
+| at 3,000 edits a second | 4 s | 8 s | TCP, 4 s | TCP, 8 s |
+|---|--:|--:|--:|--:|
+| with rounds | 10.1 | 16.4 | 13.0 | 21.0 |
+| **and two requests** | 7.7 | 11.9 | 10.6 | 16.1 |
+
+We had thought that it needs a level. It does not: both requests name one purpose, and a bit of the id, which a peer only sends back, tells them apart.

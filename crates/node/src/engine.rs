@@ -154,8 +154,7 @@ impl Engine {
         self.server.set_disk_wait(self.watchdog.longest_wait().as_micros() as u64);
         crate::rest::heed(&self.node, &mut self.server);
         let now = now(&self.node);
-        let beat = self.meter.beat(now.monotonic_us);
-        self.server.set_beat(beat);
+        self.server.set_beat(self.meter.beat(now.monotonic_us));
         let actions = self.server.poll(now);
         crate::access::heed(&self.node, &self.server);
         self.node.follow(self.server.roster());
@@ -171,9 +170,9 @@ impl Engine {
                 Action::Close(copy) => self.copies.close(copy),
                 Action::Work(Lane::Files, job) => {
                     self.node.past.shown.add(std::mem::take(&mut shown));
-                    self.lanes[Lane::Files as usize].send(Work::Job(job, beat));
+                    self.lanes[Lane::Files as usize].send(Work::Job(job));
                 }
-                Action::Work(lane, job) => self.lanes[lane as usize].send(Work::Job(job, beat)),
+                Action::Work(lane, job) => self.lanes[lane as usize].send(Work::Job(job)),
                 Action::Notice(Notice::Visible(item)) => shown.push(item),
                 Action::Notice(Notice::Sought { name, file }) => {
                     self.node.past.inventory().sought(&name, file)

@@ -5,9 +5,8 @@ use std::thread::{self, Scope, Thread};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use loft_server::{Beat, Job, Lane, Status, Worker};
+use loft_server::{Job, Lane, Status, Worker};
 
-use crate::engine::now;
 use crate::inbox::Input;
 use crate::metrics::ACTIVITY;
 use crate::process::Node;
@@ -15,15 +14,11 @@ use crate::process::Node;
 /// The live lane gets a job for every batch, and nothing waits for those. So it wakes for them at most this often.
 const LIVE_INTERVAL: Duration = Duration::from_millis(20);
 
-/// The log's fsyncs begin at least this far apart. Each costs a message to every neighbour, and then to every copy, and
-/// a disk that is asked for more only answers later. See journal/one-thread-for-an-edit.md.
-const LOG_INTERVAL: Duration = Duration::from_micros(1_500);
-
 /// Looks at a worker that has done all the jobs that its server had given when it had this status.
 pub type Visit = Box<dyn FnOnce(&mut Worker, Status) + Send>;
 
 pub enum Work {
-    Job(Job, Beat),
+    Job(Job),
     Visit(Visit, Box<Status>),
 }
 
@@ -35,7 +30,7 @@ pub struct Queue {
 
 impl Queue {
     pub fn send(&self, work: Work) {
-        let is_awaited = !matches!(&work, Work::Job(job, _) if job.can_wait());
+        let is_awaited = !matches!(&work, Work::Job(job) if job.can_wait());
         // It fails only once the worker has.
         _ = self.sender.send(work);
         if is_awaited {
@@ -66,14 +61,11 @@ pub fn spawn<'scope>(
             give_way();
         }
         while let Ok(first) = queued.recv() {
-            if let (Lane::Log, Work::Job(_, beat)) = (lane, &first) {
-                thread::sleep(Duration::from_micros(beat.wait_us(now(node).wall_us)));
-            }
             let started = Instant::now();
             let (mut jobs, mut visit) = (Vec::new(), None);
             for work in std::iter::once(first).chain(queued.try_iter()) {
                 match work {
-                    Work::Job(job, _) => jobs.push(job),
+                    Work::Job(job) => jobs.push(job),
                     Work::Visit(visitor, status) => {
                         visit = Some((visitor, status));
                         break;
@@ -100,8 +92,6 @@ pub fn spawn<'scope>(
             durations.observe(started.elapsed().as_secs_f64());
             if may_rest {
                 thread::park_timeout(LIVE_INTERVAL.saturating_sub(started.elapsed()));
-            } else if lane == Lane::Log {
-                thread::sleep(LOG_INTERVAL.saturating_sub(started.elapsed()));
             }
         }
     })?;

@@ -1,8 +1,7 @@
 //! How much a node gathers before it acts, which goes by how short it is of processor time.
 //!
-//! A node's cost is in its fsyncs and packets, and hardly in the edits that they carry. Word of what is held, bundles and
-//! the feed all follow an fsync. So a strained server syncs only on a beat, and the rest falls in with that. Beats are
-//! multiples of each other on the wall clock, so that neighbours sync together. See journal/one-beat.md.
+//! A strained server's [rounds](crate::cadence) last a beat, and a strained node sends the feed less often. See
+//! journal/one-beat.md.
 
 /// The share of its time, in thousandths, that a thread is strained for, and the beat from there on.
 const STEPS: [(u64, u64); 3] = [(60, 4_000), (120, 8_000), (240, 16_000)];
@@ -10,8 +9,6 @@ const STEPS: [(u64, u64); 3] = [(60, 4_000), (120, 8_000), (240, 16_000)];
 /// its work. A busy one waits a little even where processors are free.
 const EASY_WORK: u64 = 800;
 const WORK_PER_EASY_WAIT: u64 = 5;
-/// How long a batch may take to reach a neighbour's log.
-const HOP_US: u64 = 1_500;
 /// Each reading moves the strain by one part in so many. One stall therefore changes little.
 const SMOOTHING: u64 = 5;
 
@@ -23,16 +20,6 @@ pub struct Beat {
 }
 
 impl Beat {
-    /// The time until the next.
-    pub fn wait_us(self, wall_us: u64) -> u64 {
-        wall_us.checked_next_multiple_of(self.period_us).map_or(0, |next_us| next_us - wall_us)
-    }
-
-    /// How long to hold a batch back that only some of the site would sync on this beat. All that follows would be sent twice.
-    pub(crate) fn hold_us(self, wall_us: u64) -> u64 {
-        if self.wait_us(wall_us) < HOP_US { self.wait_us(wall_us) } else { 0 }
-    }
-
     /// The least time between two batches, or two sends of the feed. It is under a beat, so what has waited for one does not wait again.
     pub(crate) fn spacing_us(self) -> u64 {
         self.period_us / 2
@@ -77,13 +64,5 @@ mod tests {
             strain.beat().period_us
         });
         assert_eq!(periods_us, [0, 4_000, 8_000, 16_000, 8_000, 0]);
-    }
-
-    #[test]
-    fn a_slow_beat_falls_on_every_quicker_one() {
-        let wall_us = 1_234_567 + Beat { period_us: 16_000 }.wait_us(1_234_567);
-        assert_eq!(wall_us, 1_248_000);
-        assert_eq!(STEPS.map(|(_, period_us)| Beat { period_us }.wait_us(wall_us)), [0; 3]);
-        assert_eq!(Beat::default().wait_us(1_234_567), 0);
     }
 }

@@ -26,9 +26,7 @@ pub struct Config {
     pub tick_us: u64,
     /// What its driver has [last set](crate::Server::set_beat).
     pub beat: crate::Beat,
-    /// The least time between two batches. An edit that arrives after a pause does not wait.
-    pub batch_interval_us: u64,
-    /// How long after that a batch with a copy's edit may take to come from a peer, before the edit's spare is saved.
+    /// How long after it is closed a batch with a copy's edit may take to come from a peer, before the edit's spare is saved.
     pub spare_us: u64,
     /// Under a steady load, sends of the feed are this far apart for each copy, since each is a packet for each copy.
     /// A short burst of batches does not wait.
@@ -207,7 +205,6 @@ impl Config {
             rest_after_us: None,
             tick_us: 10 * MILLISECOND,
             beat: crate::Beat::default(),
-            batch_interval_us: MILLISECOND,
             spare_us: 3 * MILLISECOND,
             feed_interval_per_copy_us: 70,
             feed_interval_us: 8 * MILLISECOND,

@@ -3,6 +3,7 @@
 use loft_roster::MAX_SITE_SERVERS;
 use loft_wire::{StreamId, Vector};
 
+use crate::cadence::Cadence;
 use crate::crossing::Handouts;
 use crate::fetch::{Passing, Requests, Transfers};
 use crate::item::{BySource, Source};
@@ -46,6 +47,7 @@ pub(crate) struct Context {
     pub owed: Vec<(u64, bytes::Bytes)>,
     pub members: Members,
     pub replica: Replica,
+    pub cadence: Cadence,
     pub handouts: Handouts,
     pub requests: Requests,
     pub transfers: Transfers,

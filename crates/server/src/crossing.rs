@@ -6,14 +6,14 @@
 //! All of this is only a short cut: [`gaps`](crate::gaps) asks for what is lost.
 //!
 //! An item leaves in the poll that shows it, so a copy can go on at another site if this one dies. On a busy line a batch
-//! therefore becomes visible only at this server's turn. Neither holds for a large item, or a full line.
+//! therefore becomes visible only at the end of a [round](crate::cadence). Neither holds for a large item, or a full line.
 
 use std::sync::Arc;
 
+use crate::Action;
 use crate::context::Context;
 use crate::item::{Item, Source};
 use crate::message::Message;
-use crate::{Action, Beat};
 
 /// Between sites with fewer servers than this at work, every server sends to every other.
 pub(crate) const PATHS: usize = 3;
@@ -30,15 +30,6 @@ pub(crate) struct Handouts {
     pub are_awaited: bool,
     came_us: u64,
     handed_us: u64,
-}
-
-impl Handouts {
-    pub fn deadline_us(&self, beat: Beat) -> Option<u64> {
-        let interval_us = if self.are_awaited { AWAITED_INTERVAL_US } else { HANDOUT_INTERVAL_US };
-        let due_us = (self.came_us + HANDOUT_WAIT_US).min(self.handed_us + interval_us);
-        // The next beat's fsync brings a message for them to go with.
-        (!self.items.is_empty()).then_some(due_us.max(self.came_us + beat.period_us * 3 / 2))
-    }
 }
 
 impl Context {
@@ -77,12 +68,21 @@ impl Context {
                 }
             }
         }
-        self.dispatch(opposites);
+        // The consensus log brings every site its rulings too.
+        if small.iter().any(|item| item.source() != Source::Rulings) {
+            self.dispatch(opposites);
+        }
     }
 
-    /// This server's next turn, if a batch may be waiting for it.
-    pub fn awaited_turn_us(&self) -> Option<u64> {
-        self.lines.turn_us().filter(|&turn_us| turn_us > self.now_us() && !self.replica.pending().is_empty())
+    /// The round that syncs them brings a message for them to go with.
+    pub fn handouts_deadline_us(&self) -> Option<u64> {
+        let Handouts { items, are_awaited, came_us, handed_us } = &self.handouts;
+        (!items.is_empty()).then(|| match are_awaited {
+            true => (handed_us + AWAITED_INTERVAL_US).max(came_us + self.config.beat.period_us),
+            false => (came_us + self.period_us() + HANDOUT_WAIT_US)
+                .min(handed_us + HANDOUT_INTERVAL_US)
+                .max(came_us + self.config.beat.period_us * 3 / 2),
+        })
     }
 
     /// Hands items that have come from another site to the rest of this one, unless they have come before.
@@ -101,7 +101,7 @@ impl Context {
 
     /// Sends those that a neighbour may still lack, if this poll sends anything within the site or they are due.
     pub fn poll_handouts(&mut self) {
-        let Some(due_us) = self.handouts.deadline_us(self.config.beat) else { return };
+        let Some(due_us) = self.handouts_deadline_us() else { return };
         let goes_near =
             |action: &Action| matches!(action, Action::ToPeer { to, .. } if self.config.is_near(*to));
         if self.now_us() < due_us && !self.actions.iter().any(goes_near) {

@@ -87,7 +87,8 @@ impl Gaps {
                 |&near: &usize| !cx.peers[near].is_hung && cx.offer_of(near).covers(self.owed_by(peer));
             cx.missed(Purpose::NearGap) > 0 || !near.iter().any(supplies)
         });
-        for (purpose, mut peers) in [(Purpose::NearGap, near), (Purpose::FarGap, far)] {
+        let far_purpose = far_purpose(cx, &mut far);
+        for (purpose, mut peers) in [(Purpose::NearGap, near), (far_purpose, far)] {
             if peers.is_empty() || cx.awaits(purpose) {
                 continue;
             }
@@ -133,6 +134,22 @@ impl Gaps {
         };
         cx.linked().filter(is_overdue).collect()
     }
+}
+
+/// The purpose for which to ask another site. While a full line brings one answer, a third site may be asked for the rest.
+/// Only those of `peers` that may be asked are left.
+fn far_purpose(cx: &Context, peers: &mut Vec<usize>) -> Purpose {
+    let (open, free) = match cx.awaits(Purpose::OtherFarGap) {
+        true => (Purpose::OtherFarGap, Purpose::FarGap),
+        false if cx.awaits(Purpose::FarGap) => (Purpose::FarGap, Purpose::OtherFarGap),
+        false => return Purpose::FarGap,
+    };
+    // The second answer may have to wait in memory for the first.
+    let may_ask = cx.is_answering(open) && cx.replica.early_bytes() < cx.config.early_bytes / 2;
+    let slow = cx.asked(open).filter(|&peer| may_ask && cx.is_line_full(peer));
+    let site = |server: usize| cx.config.roster.seats[server].site;
+    peers.retain(|&peer| slow.is_some_and(|slow| site(slow) != site(peer)));
+    free
 }
 
 /// Whether the transfers on their way here will pay a debt.

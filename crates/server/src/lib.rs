@@ -28,6 +28,7 @@
 
 mod arbiter;
 mod beat;
+mod cadence;
 mod calendar;
 mod clock;
 mod config;

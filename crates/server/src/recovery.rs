@@ -108,6 +108,7 @@ pub fn start(
     };
     let cx = Context {
         now,
+        cadence: Default::default(),
         handouts: Default::default(),
         requests: Default::default(),
         transfers: Default::default(),

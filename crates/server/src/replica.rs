@@ -163,6 +163,10 @@ impl Replica {
         self.pending_bytes
     }
 
+    pub fn early_bytes(&self) -> usize {
+        self.early_bytes
+    }
+
     pub fn footprint(&self) -> [(&'static str, usize); 5] {
         [
             ("recent items", self.recent.len()),

@@ -112,6 +112,18 @@ fn a_good_line_carries_the_peak_in_little_and_keeps_three_paths_against_loss() {
 }
 
 #[test]
+fn a_busy_server_syncs_once_a_round_and_a_lone_edit_waits_for_none() {
+    for (sites, far_flung) in [(3, false), (6, false), (3, true)] {
+        let setting = Setting { sites, far_flung, seconds: 1, ..PEAK };
+        let syncs = measure(setting, Trouble::OneMachine).syncs / setting.servers() as u64;
+        assert!(syncs < 350, "{sites} sites, far-flung {far_flung}: {syncs}");
+    }
+    // The wire, two fsyncs and four hops at their longest.
+    let usual_us = measure(Setting { rate: 10, ..PEAK }, Trouble::Calm).within_us(750);
+    assert!(usual_us < 40 * MS + 2 * 700 + 4 * 1_200, "{usual_us}");
+}
+
+#[test]
 fn a_line_of_one_megabit_keeps_up_with_the_peak() {
     for (tcp, loss_percent) in [(false, 1), (true, 0)] {
         let delays =
@@ -130,7 +142,7 @@ fn a_line_that_cannot_keep_up_stays_at_work_and_is_named() {
         let delays = measure(Setting { mbit: Some(MBIT), tcp, seconds, ..PEAK }, Trouble::Calm);
         let case = format!("TCP {tcp} for {seconds} s: {:?}", delays.lines);
 
-        // A site fetches from one of the other two at a time. TCP's packets are larger, and it also sends what has gone stale.
+        // Reports take a third of the line, and answers overlap. TCP's packets are larger, and it also sends what has gone stale.
         let carrying_us = 2.0 * (seconds * 1_000 * MS) as f64 * NEEDED_MBIT / MBIT;
         let most_us = carrying_us + if tcp { 3.5e6 } else { 0.0 };
         assert!((delays.within_us(1_000) as f64) < most_us, "{}, {case}", delays.within_us(1_000));
@@ -148,10 +160,20 @@ fn a_line_that_cannot_keep_up_stays_at_work_and_is_named() {
 }
 
 #[test]
-fn a_beat_halves_the_packets_for_two_beats_of_delay_and_saves_nothing_twice() {
+fn a_beat_saves_two_packets_in_five_for_two_beats_of_delay_and_saves_nothing_twice() {
     let light = Setting { sites: 6, copies: 18, rate: 1_000, seconds: 2, ..DIRECT };
     let [free, strained] = [0, 8 * MS].map(|beat_us| measure(Setting { beat_us, ..light }, Trouble::Calm));
-    assert!(strained.peer_packets < free.peer_packets / 2, "{} {}", strained.peer_packets, free.peer_packets);
+    assert!(
+        strained.peer_packets < free.peer_packets * 3 / 5,
+        "{} {}",
+        strained.peer_packets,
+        free.peer_packets
+    );
+    assert!(
+        strained.peer_packets < 1_500 * light.servers() as u64 * light.seconds,
+        "{}",
+        strained.peer_packets
+    );
     assert!(strained.within_us(990) < free.within_us(990) + 16 * MS, "{}", strained.within_us(990));
     assert!(strained.saves <= free.saves * 101 / 100, "{} {}", strained.saves, free.saves);
 }

@@ -104,7 +104,7 @@ impl Host for Desk<'_> {
     }
 
     fn spare_us(&self) -> u64 {
-        self.cx.config.spare_us + self.cx.config.beat.period_us + self.duties.intake.interval_us(self.cx)
+        self.cx.config.spare_us + self.cx.config.beat.period_us + self.cx.batch_wait_us()
     }
 
     fn is_saving(&self, edit: &Entry) -> bool {

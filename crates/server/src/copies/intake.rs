@@ -9,7 +9,6 @@ use bytes::Bytes;
 use loft_layout::{Edit, Op, Writer};
 use loft_wire::{Position, Vector};
 
-use super::pace::Pace;
 use crate::config::planted;
 use crate::context::Context;
 use crate::deposits::Custody;
@@ -65,20 +64,15 @@ pub(super) struct Intake {
     latest_us: u64,
     /// What the last batch depended on.
     deps: Vector,
-    /// When the next batch may be closed.
+    /// When the last batch was closed, and when the next may be.
+    closed_us: u64,
     next_us: u64,
-    pub pace: Pace,
 }
 
 impl Intake {
     /// The time of the newest edit that a copy here could have built on.
     pub fn latest_us(&self, cx: &Context) -> u64 {
         self.latest_us.max(cx.replica.ledger().latest_us)
-    }
-
-    /// How far apart batches are now.
-    pub fn interval_us(&self, cx: &Context) -> u64 {
-        cx.config.batch_interval_us.max(cx.config.beat.spacing_us())
     }
 
     pub fn has_unbatched_by(&self, writer: u64) -> bool {
@@ -105,7 +99,7 @@ impl Intake {
     }
 
     pub fn poll(&mut self, cx: &mut Context) {
-        self.next_us = self.next_us.max(cx.now_us() + cx.config.beat.hold_us(cx.now.wall_us));
+        self.next_us = cx.next_batch_us(self.closed_us);
         if cx.now_us() >= self.next_us {
             self.close(cx);
         }
@@ -135,7 +129,7 @@ impl Intake {
             custody,
         }));
         self.open_bytes = 0;
-        self.next_us = cx.now_us() + self.interval_us(cx);
+        self.closed_us = cx.now_us();
         cx.replica.offer(&cx.config, [item.clone()]);
         cx.send_each(|config, peer| config.is_near(peer), &Message::Push(vec![item]));
         Position { stream, seq }

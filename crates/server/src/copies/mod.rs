@@ -36,6 +36,7 @@ use self::desk::Duties;
 pub(crate) use self::feed::{Feed, feed_item_bytes};
 pub use self::host::{Host, Limits, News};
 pub use self::intake::{Vetted, vet};
+pub(crate) use self::pace::Pace;
 use self::proxy::Lookout;
 use self::release::Releaser;
 pub(crate) use self::release::has_due_deposit_in;
@@ -105,10 +106,6 @@ impl Copies {
     pub fn fed(&self) -> usize {
         let firsts = self.relays.iter().filter(|(relay, _)| self.audience.counts(**relay));
         firsts.filter_map(|(_, copies)| *copies).fold(self.len() - self.first_relays(), usize::saturating_add)
-    }
-
-    pub fn edits_per_s(&self, cx: &Context) -> u64 {
-        self.duties.intake.pace.edits_per_s(cx.now_us())
     }
 
     fn first_relays(&self) -> usize {
@@ -267,15 +264,18 @@ impl Copies {
             Item::Batch(batch) if cx.config.is_near(batch.stream.server.into()) => {
                 self.audience.show_by(shown, false, self.company_us)
             }
-            Item::Batch(_) => {
-                self.company_us = cx.now_us() + COMPANY_US;
+            Item::Batch(batch) => {
+                // A full line brings no other so soon.
+                let from = usize::from(batch.stream.server);
+                if cx.config.is_far(from) && !cx.is_line_full(from) {
+                    self.company_us = cx.now_us() + COMPANY_US;
+                }
                 self.audience.show(shown, false);
             }
             Item::Ruling(_) => self.audience.show(shown, item.retires()),
         }
         match item {
             Item::Batch(batch) => {
-                self.duties.intake.pace.count(cx.now_us(), batch.edits.len());
                 self.releaser.show(cx, batch);
                 let at = Position { stream: batch.stream, seq: batch.seq };
                 if let Some(Custody::Deposit(deposit)) = &batch.custody
@@ -451,8 +451,7 @@ impl Copies {
 
     /// How many more copies it would take that come to it and not to a relay.
     fn direct_room(&self, cx: &Context) -> i64 {
-        let edits_per_s =
-            self.least_at_site(cx).map_or(0, |_| self.duties.intake.pace.edits_per_s(cx.now_us()));
+        let edits_per_s = self.least_at_site(cx).map_or(0, |_| cx.edits_per_s());
         let limit = DIRECT_EDITS_PER_S
             .checked_div(edits_per_s)
             .map_or(i64::MAX, |it| it.max(MIN_DIRECT_COPIES) as i64);

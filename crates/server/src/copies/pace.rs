@@ -4,7 +4,7 @@
 const PERIOD_US: u64 = 100_000;
 
 #[derive(Default)]
-pub(super) struct Pace {
+pub(crate) struct Pace {
     period: u64,
     /// The edits that became visible in that period, and in the one before.
     edits: [u64; 2],

@@ -62,6 +62,8 @@ pub(crate) enum Purpose {
     Interim,
     /// The [files](crate::safe) that a patch names.
     Deposits,
+    /// As `FarGap`, from a third site while a full line brings that answer. It is sent as `FarGap`.
+    OtherFarGap,
 }
 
 /// What is asked for.

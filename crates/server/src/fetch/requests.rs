@@ -30,6 +30,25 @@ pub(crate) struct Ticket {
     pub id: u64,
 }
 
+impl Ticket {
+    /// Peers know one purpose for far gaps. This bit of an id, which they only send back, stands for the other.
+    const OTHER: u64 = 1 << 63;
+
+    fn for_peer(self) -> Self {
+        match self.purpose {
+            Purpose::OtherFarGap => Self { purpose: Purpose::FarGap, id: self.id | Self::OTHER },
+            _ => self,
+        }
+    }
+
+    fn as_made(self) -> Self {
+        match self.id & Self::OTHER {
+            0 => self,
+            _ => Self { purpose: Purpose::OtherFarGap, id: self.id ^ Self::OTHER },
+        }
+    }
+}
+
 /// Whom to ask.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Choice {
@@ -81,12 +100,16 @@ enum Turn {
 impl Purpose {
     /// The purpose whose turn it shares, since both may want the same items.
     fn turn(self) -> Purpose {
-        if matches!(self, Purpose::Audit | Purpose::Refill) { Purpose::Trailing } else { self }
+        match self {
+            Purpose::Audit | Purpose::Refill => Purpose::Trailing,
+            Purpose::OtherFarGap => Purpose::FarGap,
+            _ => self,
+        }
     }
 
     fn timeouts(self) -> u64 {
         use Purpose::*;
-        if matches!(self, NearGap | FarGap | Judge | Audit) { 1 } else { WHOLE_LAYOUT }
+        if matches!(self, NearGap | FarGap | OtherFarGap | Judge | Audit) { 1 } else { WHOLE_LAYOUT }
     }
 }
 
@@ -99,6 +122,11 @@ impl Context {
     /// Whether it has begun to come.
     pub fn is_answering(&self, purpose: Purpose) -> bool {
         self.requests.requests.get(&purpose).is_some_and(|it| matches!(it.stage, Stage::Arriving { .. }))
+    }
+
+    /// The peer that was last asked, until its answer has come.
+    pub fn asked(&self, purpose: Purpose) -> Option<usize> {
+        self.requests.requests.get(&purpose).map(|it| it.peer)
     }
 
     /// How many deadlines have passed since the last answer.
@@ -152,7 +180,7 @@ impl Context {
         self.requests
             .requests
             .insert(purpose, Request { first_id, peer, stage: Stage::Asked, deadline_us, missed });
-        Ticket { purpose, id }
+        Ticket { purpose, id }.for_peer()
     }
 
     /// No answer to what has been asked so far is wanted.
@@ -162,6 +190,7 @@ impl Context {
 
     /// Notes an answer, and returns whether it is wanted.
     pub fn answered(&mut self, ticket: Ticket) -> bool {
+        let ticket = ticket.as_made();
         self.is_good(ticket) && self.requests.requests.remove(&ticket.purpose).is_some()
     }
 
@@ -173,6 +202,7 @@ impl Context {
         transfer: u64,
         arrived_bytes: usize,
     ) -> bool {
+        let ticket = ticket.as_made();
         let (stage, deadline_us) =
             (Stage::Arriving { transfer }, self.deadline_us(STALL, self.missed(ticket.purpose)));
         let is_good = self.is_good(ticket);
@@ -191,7 +221,7 @@ impl Context {
 
     /// Notes that an answer has been stopped, since another transfer brings the same.
     pub(super) fn answer_declined(&mut self, ticket: Ticket) {
-        let request = self.requests.requests.get_mut(&ticket.purpose);
+        let request = self.requests.requests.get_mut(&ticket.as_made().purpose);
         request.filter(|it| it.stage == Stage::Asked).into_iter().for_each(|it| it.stage = Stage::Failed);
     }
 
@@ -276,8 +306,11 @@ impl Context {
             rivals().find(|&it| self.peers[it].claims.contains(&turn) && could_fetch(&self.peers[it]));
         let since_us = match self.requests.turns.get(&turn) {
             Some(Turn::Claimed { .. }) if claimant.is_none_or(|other| me < other) => {
+                let is_in_the_way = |peer| turn != Purpose::FarGap || site(peer) == site(source);
+                let is_free =
+                    !self.expected(turn).any(|peer| self.config.is_far(peer) && is_in_the_way(peer));
                 self.claim(turn);
-                return !self.expected(turn).any(|peer| self.config.is_far(peer));
+                return is_free;
             }
             Some(&Turn::Wanted { since_us, .. }) if claimant.is_none() => since_us,
             _ => now_us,

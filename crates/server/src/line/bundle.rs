@@ -41,7 +41,7 @@ pub(crate) struct Bundle {
 pub(crate) enum Company {
     /// By two more paths, at the same time.
     Abreast,
-    /// By two more paths, in their turns. So the receiver's neighbours wait for them.
+    /// By two more paths, in their turns. So the receiver's neighbours wait for them. Only 0.5.0 sends it.
     Later,
     /// Perhaps by no other path. So it is also sent again if it is lost.
     Little,

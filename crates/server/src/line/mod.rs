@@ -49,8 +49,6 @@ pub(crate) struct Lines {
     ends: Vec<Ends>,
     /// The servers for which something waits.
     waiting: BTreeSet<usize>,
-    /// Those that the last [dispatch](Context::dispatch) went to.
-    dispatched: Vec<usize>,
     /// By site.
     thrifts: Vec<Thrift>,
     sent_bytes: Vec<u64>,
@@ -69,11 +67,6 @@ impl Lines {
         self.ends.resize_with(roster.seats.len().max(self.ends.len()), Ends::default);
         self.thrifts.resize_with(roster.sites.len().max(self.thrifts.len()), Thrift::default);
         self.sent_bytes.resize(self.thrifts.len(), 0);
-    }
-
-    /// When the site's batches may next leave this server: as soon as any of their links is due a bundle.
-    pub fn turn_us(&self) -> Option<u64> {
-        self.dispatched.iter().map(|&peer| self.ends[peer].outgoing.next_us).min()
     }
 
     pub fn deadline_us(&self) -> Option<u64> {
@@ -235,7 +228,6 @@ impl Context {
                 self.send_bundle(to);
             }
         }
-        self.lines.dispatched = peers;
     }
 
     fn send_bundle(&mut self, to: usize) {
@@ -244,8 +236,11 @@ impl Context {
         let linked_at =
             |site| self.config.peers().filter(|&it| self.site_of(it) == site && self.is_linked(it)).count();
         let links = (1 + linked_at(self.config.site())) * linked_at(site);
-        // A site's servers take turns by their wall clocks, so an item waits for the next of three bundles.
-        let turn_us = self.now.wall_us.wrapping_add(self.place() * interval_us / PATHS as u64) % interval_us;
+        // On a full line a site's servers take turns by their wall clocks, so an item waits for the next of three bundles.
+        let turn_us = match self.lines.thrifts[site].is_sparing() {
+            true => self.now.wall_us.wrapping_add(self.place() * interval_us / PATHS as u64) % interval_us,
+            false => 0,
+        };
         let ends = &mut self.lines.ends[to];
         let (out, burst_us) = (&mut ends.outgoing, BURST_BUNDLES * interval_us);
         out.spent_until_us = (now_us.max(out.spent_until_us) + interval_us).min(now_us + 2 * burst_us);
@@ -253,7 +248,6 @@ impl Context {
         out.next_us = if takes_turns { now_us + interval_us - turn_us } else { now_us };
         let company = match self.lines.thrifts[site].is_wary(now_us) || links < PATHS {
             true => Company::Little,
-            false if takes_turns => Company::Later,
             false => Company::Abreast,
         };
         let bundle = ends.close(now_us, tag_of(self.stream.run), company, paths.saturating_sub(links));

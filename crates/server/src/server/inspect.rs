@@ -118,7 +118,7 @@ impl Server {
             routed: cx.reachable().filter(|&peer| !self.go_betweens(peer).is_empty()).collect(),
             copies: self.copies.len(),
             fed_copies: self.copies.fed(),
-            edits_per_s: self.copies.edits_per_s(cx),
+            edits_per_s: self.cx.edits_per_s(),
             held: ledger.compact(cx.replica.held()),
             visible: ledger.compact(&ledger.vector),
             lag_batches: known.lead_over(&ledger.vector),

@@ -88,7 +88,7 @@ pub struct Server {
     /// The server's time when it last had no visible edit newer than settlement.
     quiet_us: u64,
     requests: Requests,
-    /// What goes to the log lane at the end of this poll, besides the replica's items.
+    /// What goes to the log lane in the next round, besides the replica's items.
     log: LogTask,
     /// What the site and the arbiter were last told is held, and when the arbiter may next be.
     told_site: Vector,
@@ -277,6 +277,7 @@ impl Server {
                 let (now_us, peer) = (cx.now_us(), &mut cx.peers[from]);
                 if peer.run == Some(run) {
                     peer.take_held(&held, starts_heard, cx.replica.ledger(), now_us);
+                    cx.cadence.note_word(from, now_us);
                 }
             }
             Message::Report(report) => self.take_report(from, &report, is_direct),
@@ -411,6 +412,7 @@ impl Server {
     fn take_synced(&mut self, synced: &Synced) {
         let (cx, (end, written_bytes)) = (&mut self.cx, synced.end());
         cx.replica.hold(&cx.config, synced);
+        cx.note_synced();
         for &(stretch, position) in synced.refills() {
             cx.replica.refilled(stretch, position);
             self.refill.written();

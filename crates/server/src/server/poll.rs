@@ -43,15 +43,13 @@ impl Server {
         let hearing_us = self.tenure.office().and_then(|office| office.deadline_us(&self.cx));
         match self.phase.is_stopped() || self.is_resting() {
             true => u64::MAX,
-            false => {
-                [self.copies.deadline_us(), self.cx.handouts.deadline_us(self.cx.config.beat), hearing_us]
-                    .into_iter()
-                    .flatten()
-                    .chain(self.cx.transfers.deadline_us())
-                    .chain(self.cx.lines.deadline_us())
-                    .chain(self.cx.awaited_turn_us())
-                    .fold(self.next_tick_us, u64::min)
-            }
+            false => [self.copies.deadline_us(), self.cx.handouts_deadline_us(), hearing_us]
+                .into_iter()
+                .flatten()
+                .chain(self.cx.transfers.deadline_us())
+                .chain(self.cx.lines.deadline_us())
+                .chain(self.cx.cadence.deadline_us())
+                .fold(self.next_tick_us, u64::min),
         }
     }
 
@@ -133,9 +131,9 @@ impl Server {
         let is_bound = !cx.replica.pending().is_empty() && (self.copies.len() > 0 || self.is_serving());
         let cx = &mut self.cx;
         cx.replica.learn_saved(&site_holds);
+        let is_turn = cx.may_leave();
         let is_own =
             |item: &Item| matches!(item, Item::Batch(it) if cx.config.is_near(it.stream.server.into()));
-        let is_turn = cx.awaited_turn_us().is_none();
         let may_show =
             |item: &Item| !is_bound || if is_own(item) { is_turn } else { item.is_in(&site_holds) };
         let promoted = cx.replica.promote(may_show);
@@ -147,6 +145,7 @@ impl Server {
         for (item, shown) in promoted {
             self.copies.show(cx, &item, shown.clone());
             for_live.push(shown);
+            cx.note_shown(&item);
             self.shelf.note(cx, &item);
             announce(cx, &item);
             items.push(item);
@@ -312,10 +311,12 @@ impl Server {
         self.report_if_due();
     }
 
+    /// Hands the records over once a round is due. They join the task in every poll, which keeps their order.
     pub(super) fn write_log(&mut self) {
         let cx = &mut self.cx;
         self.log.records.append(&mut cx.replica.take_unlogged());
-        if !self.log.is_empty() {
+        if !self.log.is_empty() && (!self.log.can_wait() || !cx.is_member() || cx.is_round_due()) {
+            cx.begin_round();
             self.log.held.clone_from(cx.replica.accepted());
             cx.work(std::mem::take(&mut self.log));
         }

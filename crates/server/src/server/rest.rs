@@ -148,6 +148,7 @@ impl Server {
     pub(super) fn close(&mut self) {
         if let Some(rest) = self.rest.as_mut().filter(|it| it.state == State::Closing)
             && self.cx.backlog_bytes == 0
+            && self.log.is_empty()
         {
             rest.state = State::Resting;
             self.cx.notice(Notice::Rested(Bookmark(self.cx.stream.run)));

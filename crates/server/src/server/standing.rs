@@ -41,7 +41,7 @@ impl Server {
         self.cx.is_hung = wait_us >= HUNG_SILENCES * self.cx.config.silence_us;
     }
 
-    /// Takes the beat on which its driver now syncs the log.
+    /// Takes the beat that suits its driver's strain. It lengthens the rounds in which the server syncs its log.
     pub fn set_beat(&mut self, beat: crate::Beat) {
         self.cx.config.beat = beat;
     }

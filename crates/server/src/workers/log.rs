@@ -10,6 +10,9 @@ use super::{Failure, Task};
 use crate::holes::Stretch;
 use crate::stored::{self, Logged};
 
+/// More than this is worth an fsync of its own.
+const WAITING_BYTES: usize = 64 << 10;
+
 /// A change in how far the data folder can be trusted.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Condition {
@@ -31,6 +34,13 @@ pub(crate) struct LogTask {
 impl LogTask {
     pub fn is_empty(&self) -> bool {
         self.records.is_empty() && self.condition.is_none()
+    }
+
+    /// Whether it may wait for a [round](crate::cadence). Only a little of the everyday records does.
+    pub fn can_wait(&self) -> bool {
+        self.condition.is_none()
+            && self.records.iter().all(|record| matches!(record, Logged::Item(_) | Logged::Consensus(_)))
+            && self.size_bytes() <= WAITING_BYTES
     }
 
     pub(super) fn size_bytes(&self) -> usize {

@@ -158,9 +158,6 @@ impl Run {
                     self.paths.sync(me, &mut it.1[Lane::Log as usize], jobs);
                 }
             }
-            (Role::Server(it, Some(jobs)), Event::Beat) => {
-                return self.paths.sync(me, &mut it.1[Lane::Log as usize], jobs);
-            }
             (role, Event::Packet(id, frames)) => {
                 let (caller, link) = (self.paths.connections[id].caller, self.paths.connections[id].link);
                 let is_uplink = caller != me && self.uplinks.contains(&id);

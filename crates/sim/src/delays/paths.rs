@@ -10,7 +10,6 @@ use loft_wan::{Passage, Quality, Wan, spread};
 use super::{SITE_SIZE, START_US, Setting, Trouble};
 use crate::dice::Dice;
 use crate::queue::{MS, Queue, SECOND};
-use crate::servers::EPOCH_US;
 
 const HOP_US: std::ops::RangeInclusive<u64> = 800..=1_200;
 const SYNC_US: u64 = 700;
@@ -29,7 +28,6 @@ pub enum Event {
     Timer,
     Peer(usize, PeerMessage),
     Synced(Vec<Done>),
-    Beat,
     /// The lines between sites get their limits.
     Limit,
     /// A message reaches one of those, or one has room again.
@@ -144,11 +142,8 @@ impl Paths {
         self.queue.at(at_us, (host, Event::Timer));
     }
 
-    /// Runs the log's jobs, or leaves them until the beat.
+    /// Runs the log's jobs.
     pub fn sync(&mut self, server: usize, log: &mut Worker, jobs: &mut Vec<Job>) {
-        if let wait_us @ 1.. = self.setting.beat().wait_us(EPOCH_US + self.now_us()) {
-            return self.queue.after(wait_us, (server, Event::Beat));
-        }
         let done = log.run(std::mem::take(jobs));
         let sync_us =
             if self.trouble == Trouble::OneMachine { self.dice.within(ONE_MACHINE_SYNC_US) } else { SYNC_US };
