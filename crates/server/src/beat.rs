@@ -44,6 +44,11 @@ impl Strain {
         self.share = (self.share * (SMOOTHING - 1) + latest) / SMOOTHING;
     }
 
+    /// Whether such a wait for a processor would add to the strain.
+    pub fn is_kept_waiting(worked_us: u64, waited_us: u64) -> bool {
+        waited_us > worked_us / WORK_PER_EASY_WAIT
+    }
+
     /// The beat that it calls for.
     pub fn beat(&self) -> Beat {
         let step = STEPS.iter().rfind(|(least, _)| self.share >= *least);
