@@ -68,7 +68,7 @@ We made each choice a number and tried 190 random mixtures, on round trips of 78
   One easing of 70% for both cases is simpler, and was 0.3 ms worse over five wires.
 - **Nearer sites' bundles could wait longer,** by what their wire is shorter. With `--far-flung` that saved 1% of the fsyncs at three sites and 10% at six. Not kept.
 - **Holding other sites' batches for the last word too** makes one feed of a round, and saves 11% of a copy's packets. It cost 0.5 ms of p99 over five wires. Not kept.
-- **Holding the site's own batches for the next round's feed** saves 9% of them. But on a full line no feed comes, and they took 16.8 ms to their own site, where a test allows 15. They wait 3 ms as before, and not at all on a full line, where 3 ms still gave 15.2.
+- **Holding the site's own batches for the next round's feed** saves 9% of them. But on a full line no feed comes, and they took 16.8 ms to their own site, where a test allows 15. The old wait of 3 ms still gave 15.2, and ends just before a busy server's next round. So they now wait only while rounds are shorter than that.
 - **Three paths abreast need more bundles than turns did,** and took a line to 1.6 Mbit/s. Rulings no longer get a bundle of their own, since the consensus log brings them too. With that a line carries 1.45, against 1.32 before.
   This is what keeps the period from being shorter. Two paths of three would leave one far server to wait for both neighbours, so a slow one would delay it. We did not try that.
 - The p99 moves by 1.5 ms with the wire, by how well a whole number of rounds fits. Over five wires its mean is that of before.

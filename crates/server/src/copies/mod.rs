@@ -264,10 +264,9 @@ impl Copies {
             Item::Batch(batch) if cx.config.is_near(batch.stream.server.into()) => {
                 self.audience.show_by(shown, false, self.company_us)
             }
-            Item::Batch(batch) => {
-                // A full line brings no other so soon.
-                let from = usize::from(batch.stream.server);
-                if cx.config.is_far(from) && !cx.is_line_full(from) {
+            Item::Batch(_) => {
+                // If rounds are further apart, the next would come too late.
+                if cx.period_us() <= COMPANY_US {
                     self.company_us = cx.now_us() + COMPANY_US;
                 }
                 self.audience.show(shown, false);
