@@ -38,7 +38,7 @@ A [patch](../experiments/scattered/probe.patch) has each copy and server log the
 - **The two stalls are 73 to 94% of all that is above the wire,** but for a block move, where they are half. Nothing waits for a round trip, and no engine stood still for over 7 ms.
 - An edit that is due as its author's stall begins has all of a row. The p99 is the 30th worst of a second's edits. The author makes one every 2 ms, and receives five in that time. So the p99 is about the larger of the row less 60 ms, and the wire plus the longer stall less 12.
 - So **60 ms allow a stall of 30, and both stalls and the servers 80 together. 50 allow 20 and 70.**
-- A real copy takes 1.3 to 2 times what `large` shows. Its caches are cold, and an author also notes its own work for its inbox, which was a tenth of its time.
+- A real copy mostly takes 1.3 to 2 times what `large` shows. We take its caches to be colder, and an author also notes its own work for its inbox, which was a tenth of its time.
 - A paste's verdicts stop its author once more, for up to 13 ms.
 
 ## One copy
@@ -59,7 +59,16 @@ That leaves out reading the log and writing volumes, and is no measure of a clus
 
 ## What was built
 
-Each pair is one idle run, by turns. `large` printed the same checksums.
+Small edits' p99 by the measure above, with seeds 7711 to 7713, by turns with `9525bdf5`. Every run ended right.
+
+| ms | before | after | target | longest stall, before; after |
+|---|--:|--:|--:|--:|
+| `relink` | 125, 120, 117 | **66, 66, 63** | 60 | 89 to 110; 30 to 39 |
+| `burst` | 178, 187, 163 | **101, 104, 100** | 60 | 135 to 161; 51 to 53 |
+| `scatter`, the first and third | 209, 211 | 187, 209 | 60 | 123, 150; 128, 164 |
+| `paste,shift`, the second | 128 | 118 | 50 | 108; 92 |
+
+The last two rows are within the noise. Each pair below is one idle run, by turns, with only the first two changes. `large` printed the same checksums.
 
 | change | measured on | before | after |
 |---|---|--:|--:|
@@ -75,7 +84,7 @@ The plain way is taken while any constraint waits or an import is being raised, 
 **A burst** had two sends and a merge for each edit. `loft client` and the player now take waiting requests for a millisecond between turns. A lone edit goes at once.
 With 4,096 edits unsaved they take turns as before, so that a long script is not refused sooner. What is left is 39 µs an edit, where 60 ms would allow 12.
 
-**A large item is deflated once** for all sites, where each had waited for both. It should halve that column. Rows of the record that fit a kilobyte take one allocation, and an equation with no gap no longer formats an error to find that out.
+**A large item is deflated once** for all sites. It was deflated for each, and none was sent until all were done. That should save up to 8 ms on a scattered move, which these runs cannot show. Rows of the record that fit a kilobyte take one allocation, and an equation with no gap no longer formats an error to find that out.
 
 ## Scattered moves: tried, and not kept
 
@@ -100,7 +109,7 @@ Order gains nothing, and fetching an eighth, so most of it is work and not waiti
 |---|---|---|
 | 60 ms beside scattered moves | stalls of 83 to 120 and 53 to 108 | Each copy visits every node of a third of the ship. A plan over bodies in place of nodes would visit several times fewer, and is another solver. It would not spare the first move's lines |
 | 50 ms beside pastes | stalls of 52 to 61 and 30 to 44 | Both profiles are flat. An author reads equations (33%), applies them (25), makes shapes (14) and looks along pipes (9). Even with no text it would stand still for longer than a receiver, which is over the 20 allowed. Only small loads get under that |
-| 60 ms beside relinking | stalls of 20 and 17 to 27 | With the wire that is 60 at best |
+| 60 ms beside relinking | stalls of 20 to 39 and 17 to 27 | A real copy takes up to three times what `large` shows for this edit. We did not profile that |
 | 60 ms beside bursts | 39 µs an edit | Flat: drafting, the inbox's watch, encoding, and merging each edit's echo and verdict |
 | a deletion at 3 times a receiver | 19 | Its bytes are fixed by the stored forms: graves 37% of the trailing copy, keeps and notes 39, the row 11. Deflating them is 45% of the record, which alone is three times a receiver |
 
