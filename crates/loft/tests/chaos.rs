@@ -133,14 +133,14 @@ fn every_promise_holds_over_tls_while_servers_are_changed_amid_cuts() {
 #[test]
 fn every_promise_holds_under_a_load_when_a_partition_heals_by_a_patch() {
     let dir = tempfile::tempdir().unwrap();
-    let [layout, script] = [("layout", ""), ("script", " --clients 4 --sites 2 --rate 1000 --seconds 20")]
-        .map(|(kind, more)| {
-            let words = format!("generate {kind} --shapes 500{more}");
-            let path = dir.path().join(kind).with_extension("jsonl");
-            std::fs::write(&path, Command::new(LOFT).args(words.split(' ')).output().unwrap().stdout)
-                .unwrap();
-            path.display().to_string()
-        });
+    // A flat script's drags do not keep clear of this ship's reducers, so releases can meet problems.
+    let traffic = " --flat --clients 4 --sites 2 --rate 1000 --seconds 20";
+    let [layout, script] = [("layout", ""), ("script", traffic)].map(|(kind, more)| {
+        let words = format!("generate {kind} --shapes 500{more}");
+        let path = dir.path().join(kind).with_extension("jsonl");
+        std::fs::write(&path, Command::new(LOFT).args(words.split(' ')).output().unwrap().stdout).unwrap();
+        path.display().to_string()
+    });
     let faults = "long-partition,offline";
     let options = ["--seconds", "5", "--clients", "2", "--patience", "60", "--faults", faults];
     let cluster = ["--load", &script, "--", "--sites", "2", "--import", &layout, "--disk-budget-mb", "1"];
