@@ -90,6 +90,10 @@ On hosts that held back 15% of their processors, every server took a beat while 
 
 The figures from before are those of the first table, so the first three rows had 96 copies.
 
+**No process has been timed with rounds.** Our only runs had a load average of 400. They ended right, and say nothing of time. Real jitter is greater than the simulator's, so sites may keep in step less well.
+By the rounds of 4 ms on a timer, we expect a third off a server's time, which is not the two thirds of the target. Polls, wake-ups and the packets within a site are as they were.
+With a server of each site hung, the others all send to all, and a line then carried 2.1 Mbit/s in place of 1.6. With a slow disk at each site the p99 was 54.2. Both are from the second row of the choices.
+
 **A light load gains nothing.** The calm test allows the slowest edit 50 ms at 500 edits a second, which leaves 3.8 ms for all waits. Edits are then 2 ms apart, so a round seldom has two.
 With a period of 2 ms and a patience of 1.6, six sites had 364 fsyncs in place of 493, and the slowest edit at three took 51.7 ms.
 
