@@ -1,6 +1,6 @@
 # Feeds that listen
 
-**Nothing here is in the product yet.** The measures are: `swarm`, `bench/copies.py` and `loft-sim delays --host-packets`. The design is a draft in `experiments/paced-feeds`, which has run only in the simulator.
+The measures are `swarm`, `bench/copies.py` and `loft-sim delays --host-packets`.
 
 ## The problem
 

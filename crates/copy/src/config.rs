@@ -18,6 +18,9 @@ pub struct Config {
     pub far: usize,
     /// Whether to keep a second connection, so that no one node can delay an edit. It costs a third more packets.
     pub has_second: bool,
+    /// When the second connection is sent no feed. With none, probes are declined too. Both need a driver that acts within a
+    /// millisecond or two, and a tab's is drawing.
+    pub dozing: Option<crate::Dozing>,
     /// Decides the writer and the choice of servers. It must be fresh randomness for every run.
     pub seed: u64,
     /// Whether the driver keeps a journal: see [`Action::Store`](crate::Action::Store).
@@ -79,6 +82,7 @@ impl Config {
             relays: 0,
             far: 0,
             has_second: true,
+            dozing: Some(crate::Dozing::default()),
             seed,
             journal: false,
             send_unstored: false,

@@ -54,6 +54,8 @@ pub(crate) struct Dialogue {
     /// This copy's digest at a mark, until the server's arrives.
     pub(crate) marked: Option<(u64, [u8; 32])>,
     /// Acted on after the messages that came before it.
+    /// Whether the last frame was a probe that has yet to be answered.
+    pub(crate) is_probed: bool,
     pub(crate) failure: Option<Failure>,
     /// When it was first heard.
     pub(crate) answered_us: Option<u64>,
@@ -142,6 +144,10 @@ impl Connection {
             ToCopy::Snapshot { .. } => {
                 (self.own.held_from, self.own.has_snapshot) =
                     (self.own.held_from.or(Some(self.own.inbox.len())), true)
+            }
+            ToCopy::Probe => {
+                self.own.is_probed = true;
+                return Ok(None);
             }
             ToCopy::CaughtUp => self.own.held_from = None,
             _ => {}

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use loft_authoring::Author;
 use loft_layout::{DecodeError, Layout, Priority, Refusal, Request, Sight, Writer};
-use loft_wire::{LACKS_EDITS, ToCopy, Vector};
+use loft_wire::{LACKS_EDITS, ToCopy, ToServer, Vector};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -290,16 +290,19 @@ impl LocalCopy {
         self.clock.hear(sleep_clock);
     }
 
-    /// Queues a frame from a server.
+    /// Queues a frame from a server. A probe is answered at once.
     pub fn handle_frame(&mut self, now_us: u64, link: Link, frame: &[u8]) {
         let is_first = self.connection.as_ref().is_some_and(|it| it.link == link);
+        let answer = if self.config.dozing.is_some() { ToServer::Echo } else { ToServer::Unpaced };
         let Some(connection) = self.working_connection(link) else { return };
-        let dialled_us = connection.dialled_time_us;
-        match connection.receive(now_us, frame) {
+        let (dialled_us, outcome) = (connection.dialled_time_us, connection.receive(now_us, frame));
+        let answers = std::mem::take(&mut connection.own.is_probed).then(|| connection.sends(&answer));
+        match outcome {
             Ok(Some(server_us)) if is_first => self.clock.read(now_us, link, dialled_us, server_us),
             Ok(_) => {}
             Err(failure) => connection.own.failure = Some(failure),
         }
+        self.actions.extend(answers.into_iter().flatten());
     }
 
     /// Queues the end of a connection, or the failure to open it.
@@ -344,6 +347,7 @@ impl LocalCopy {
         }
         self.shelve(now_us);
         self.tend_second(now_us);
+        self.tend_nap(now_us);
         self.tend_depot(now_us);
         self.watch_holdup(now_us);
         self.watch_breaches();
@@ -375,10 +379,20 @@ impl LocalCopy {
         };
         let clock_us = self.state.is_open().then(|| self.clock.timer_us());
         let third_us = self.third_due().map(|(due_us, _)| due_us);
-        [network_us, third_us, clock_us, self.opening_timer(), self.keeping_timer(), self.depot_timer()]
-            .into_iter()
-            .flatten()
-            .min()
+        let waking_us =
+            self.second.as_ref().zip(self.connection.as_ref()).and_then(|(it, first)| it.waking_us(first));
+        [
+            network_us,
+            third_us,
+            waking_us,
+            clock_us,
+            self.opening_timer(),
+            self.keeping_timer(),
+            self.depot_timer(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     /// Advances, and gives up on a server that is overdue. Hand over any waiting frames first.

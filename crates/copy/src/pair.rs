@@ -9,7 +9,7 @@ use rand::Rng;
 use crate::wait::Phase;
 use crate::{Dialer, Uplink};
 
-/// A first connection that is this far behind the second changes places with it.
+/// A first connection that is this far behind the second changes places with it. Its usual gap is allowed too, up to as much.
 const LATE_US: u64 = 20_000;
 /// So does one that has been silent for this much longer.
 const QUIETER_US: u64 = 2 * HEARTBEAT_US;
@@ -60,9 +60,7 @@ impl Arrears {
             }
             FeedItem::Ruling { number, .. } => {
                 let is_news = number > self.owed.rulings;
-                if number >= self.owed.rulings {
-                    self.owed.rulings = 0;
-                }
+                self.pay_rulings(number);
                 other.filter(|_| is_news).into_iter().for_each(|other| other.owed.rulings = number);
                 is_news
             }
@@ -72,11 +70,25 @@ impl Arrears {
                 tally.vector = raised.iter().filter(|at| at.seq > self.owed.get(at.stream)).collect();
                 tally.vector.rulings = rulings;
                 raised.iter().for_each(|at| self.pay(at));
-                if rulings >= self.owed.rulings {
-                    self.owed.rulings = 0;
-                }
+                self.pay_rulings(rulings);
                 true
             }
+        }
+    }
+
+    /// Takes these as brought, if the other has brought them all.
+    pub(crate) fn excuse(&mut self, vector: &Vector) -> bool {
+        let has_all = self.owed.covers(vector);
+        if has_all {
+            vector.iter().for_each(|at| self.pay(at));
+            self.pay_rulings(vector.rulings);
+        }
+        has_all
+    }
+
+    fn pay_rulings(&mut self, upto: u64) {
+        if upto >= self.owed.rulings {
+            self.owed.rulings = 0;
         }
     }
 
@@ -89,7 +101,8 @@ impl Arrears {
 impl<Own> Uplink<Own> {
     /// Whether this first connection serves so much worse than a live second that they should change places.
     pub fn is_outrun_by(&self, second: &Self, now_us: u64) -> bool {
-        self.arrears.lag_us(now_us) >= LATE_US && now_us < second.heard_us + QUIETER_US
+        self.arrears.lag_us(now_us) >= LATE_US + self.naps.mean_gap_us.min(LATE_US)
+            && now_us < second.heard_us + QUIETER_US
             || second.heard_us >= if second.is_busy() { self.quiet_us() } else { self.heard_us } + QUIETER_US
     }
 

@@ -44,6 +44,10 @@ impl LocalCopy {
                 // The inbox is followed on the first, which is asked for every sync again.
                 (_, ToCopy::Inbox { .. }) => {}
                 (_, ToCopy::Synced { .. }) if self.inbox.is_wanted() => {}
+                (Phase::Live, ToCopy::Withheld { nap, vector, sendings }) => {
+                    let wake = second.hear_withheld(now_us, nap, &vector, sendings);
+                    self.tell_second(wake);
+                }
                 (Phase::Greeting, ToCopy::Welcome { .. }) => second.phase = Phase::CatchingUp,
                 (Phase::CatchingUp, ToCopy::CaughtUp) => second.phase = Phase::Live,
                 (Phase::CatchingUp | Phase::Live, ToCopy::Feed(mut items))
@@ -84,6 +88,21 @@ impl LocalCopy {
     /// When to try a third node, unless either connection is heard by then, and the node to leave for it.
     pub(crate) fn third_due(&self) -> Option<(u64, usize)> {
         self.connection.as_ref()?.third_due(self.second.as_ref(), &self.dialer)
+    }
+
+    /// Lets the second connection doze, or wakes it.
+    pub(crate) fn tend_nap(&mut self, now_us: u64) {
+        if let (Some(first), Some(second), Some(dozing)) =
+            (&self.connection, &mut self.second, self.config.dozing)
+            && second.phase == Phase::Live
+        {
+            let message = second.tend_nap(first, now_us, dozing);
+            self.tell_second(message);
+        }
+    }
+
+    fn tell_second(&mut self, message: Option<ToServer>) {
+        self.actions.extend(self.second.iter().zip(&message).flat_map(|(it, message)| it.sends(message)));
     }
 
     /// Opens or ends the second connection, or has it change places with the first.
@@ -155,6 +174,8 @@ impl LocalCopy {
     }
 
     pub(crate) fn change_places(&mut self, now_us: u64) {
+        let wake = self.second.as_mut().and_then(|it| it.wake(now_us));
+        self.tell_second(wake);
         std::mem::swap(&mut self.connection, &mut self.second);
         for (connection, second) in [(&self.connection, false), (&self.second, true)] {
             self.actions.extend(connection.iter().flat_map(|it| it.sends(&ToServer::Become { second })));

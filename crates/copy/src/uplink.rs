@@ -3,6 +3,7 @@
 use loft_wire::{Decoder, ToCopy, Unpacker, WireError};
 
 use crate::Link;
+use crate::nap::Naps;
 use crate::pair::Arrears;
 use crate::wait::{Phase, Wait};
 
@@ -31,6 +32,7 @@ pub struct Uplink<Own> {
     /// For its packed feed.
     pub unpacker: Unpacker,
     decoder: Decoder,
+    pub(crate) naps: Naps,
     /// What only a copy, or only a relay, keeps of it.
     pub own: Own,
 }
@@ -49,6 +51,7 @@ impl<Own> Uplink<Own> {
             progress_us: now_us,
             unpacker: Unpacker::default(),
             decoder: Decoder::from_node(),
+            naps: Naps::default(),
             own,
         }
     }
@@ -60,6 +63,11 @@ impl<Own> Uplink<Own> {
         let message = self.decoder.push(frame)?;
         if message.is_none() || was_busy {
             self.progress_us = now_us;
+        }
+        match message {
+            Some(ToCopy::Packed(_)) => self.naps.note_feed(now_us),
+            Some(ToCopy::Probe) => self.naps.is_allowed = true,
+            _ => {}
         }
         Ok(message)
     }

@@ -44,12 +44,7 @@ impl Config {
             has_second: true,
             give_up_us: 500_000,
             forget_us: 10_000_000,
-            // A relay may have one core, and what fills that is packets.
-            limits: Limits {
-                feed_interval_per_copy_us: 80,
-                feed_interval_us: 16_000,
-                ..loft_server::Config::new(0, vec![0], 0).limits()
-            },
+            limits: loft_server::Config::new(0, vec![0], 0).limits(),
         }
     }
 }

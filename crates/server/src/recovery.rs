@@ -299,7 +299,7 @@ impl Replay {
         if std::mem::replace(&mut self.forks_version, version) != version {
             self.feed = Feed::starting_at(self.replica.visible().clone());
         }
-        self.feed.take_unsent(false);
+        self.feed.take_unsent(0, &Default::default());
         self.feed.shrink(config.feed_bytes, self.replica.visible());
         Ok(())
     }

@@ -123,6 +123,12 @@ impl World<'_> {
             "c{copy} opens at site {site}, with edits {:?} in its folder",
             folder.as_ref().map(|_| &own)
         );
+        match seed % 5 {
+            0 => {}
+            1 => config.dozing = None,
+            // The feed is seldom as steady here as in a busy layout.
+            _ => config.dozing = Some(loft_copy::Dozing { steady_us: 0, silence_us: SECOND }),
+        }
         config.fold_from_bytes = 1 << (seed % 16);
         let running = match &mut shelf {
             Some(shelf) => {

@@ -81,9 +81,7 @@ fn edits_are_seen_in_time_though_most_of_a_site_dies() {
     }
 }
 
-/// A known wait: nodes pace the feed by their own guess, so the host's queue grows until its copies lose their connections.
 #[test]
-#[should_panic(expected = "misses the target")]
 fn copies_on_a_host_that_takes_few_packets_get_fewer_and_keep_up() {
     let measured = |packets| {
         measure(Setting { copies: 75, seconds: 1, host_packets: Some(packets), ..DIRECT }, Trouble::Calm)
@@ -95,8 +93,9 @@ fn copies_on_a_host_that_takes_few_packets_get_fewer_and_keep_up() {
         roomy.within_us(990),
         roomy.queue_us
     );
-    let p99_us = measured(4_000).within_us(990);
-    assert!(p99_us < 80 * MS, "{p99_us} misses the target");
+    let capped = measured(4_000);
+    assert!(capped.within_us(990) < 80 * MS, "{} misses the target", capped.within_us(990));
+    assert_eq!(capped.disconnects, 0);
 }
 
 const PEAK: Setting = Setting { copies: 18, rate: 3_000, ..DIRECT };

@@ -162,6 +162,7 @@ impl Session {
             journal: true,
             has_users_inbox: true,
             has_undo: true,
+            dozing: None,
             shelves: true,
             send_unstored: true,
             silence_us: SILENCE_US,

@@ -54,6 +54,8 @@ impl Level {
     pub const RACKS: Self = Self(8);
     /// The first at which a ledger merges a connection's deposits, and packs their edits.
     pub const MERGED_DEPOSITS: Self = Self(8);
+    /// The first at which a copy answers probes. That goes by its program, since it concerns only its connection.
+    pub const PROBES: Self = Self(8);
     /// The first at which a cut keeps what its edits replaced, however many they are. Stored cuts can be older.
     pub const WHOLE_CUTS: Self = Self(7);
 

@@ -37,7 +37,7 @@ pub use entries::take_entry;
 pub use frame::{Decoder, PIECE_BYTES, WireError, encode, in_pieces};
 pub use inbox::{Bookmark, Growth, InboxRequest, Page, Reading, Whose};
 pub use level::Level;
-pub use message::{Dialled, ErrorKind, FeedItem, Hello, ToCopy, ToServer};
+pub use message::{Dialled, ErrorKind, FeedItem, Hello, Nap, ToCopy, ToServer};
 pub use nodes::{ListedNode, NodeList};
 pub use pack::{Packer, Unpacker};
 pub use permit::Permit;

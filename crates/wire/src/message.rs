@@ -122,6 +122,26 @@ pub enum ToServer {
     Has(Vector),
     /// About the inbox.
     Inbox(crate::InboxRequest),
+    /// The answer to a [`ToCopy::Probe`].
+    Echo,
+    /// Its answer from a copy that cannot give one promptly. It is probed no more.
+    Unpaced,
+    /// On a second connection that has been probed: withhold the feed, since the first brings it.
+    Doze(Nap),
+    /// Send the feed again. It must come before `Become`.
+    Wake {
+        /// The count in the last [`ToCopy::Withheld`] of this nap that the first had brought all of, or 0. Those are left out.
+        passed: u64,
+    },
+}
+
+/// A time for which a second connection is sent no feed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Nap {
+    /// It rises with each on a connection.
+    pub number: u64,
+    /// How much later than this node's feed the first connection's may be.
+    pub grace_us: u64,
 }
 
 /// What a server sends.
@@ -260,6 +280,17 @@ pub enum ToCopy {
         by_proxy: bool,
         /// Whether the site that has saved them may lack what they rest on.
         is_unseen: bool,
+    },
+    /// Asks for an [`Echo`](ToServer::Echo) as soon as it is read. The node paces the feed by how long that takes.
+    Probe,
+    /// What a [dozing](ToServer::Doze) connection has not been sent since the last of these.
+    Withheld {
+        /// The nap's number.
+        nap: u64,
+        /// The last of each stream, and of the rulings.
+        vector: Vector,
+        /// How many sendings of the feed that makes in this nap.
+        sendings: u64,
     },
 }
 

@@ -234,3 +234,12 @@ fn each_new_cause_that_a_server_gives_for_not_saving_is_told_once() {
     }
     assert_eq!(told(&mut script), ["not saving: no majority", "not saving: a full disk"]);
 }
+
+#[test]
+fn a_probe_is_answered_and_a_tab_declines_it() {
+    for (dozing, answer) in [(Some(Default::default()), "echo"), (None, "unpaced")] {
+        let mut script = Script::open(|config| config.dozing = dozing);
+        script.receive([ToCopy::Probe, script.heartbeat(false)]);
+        script.expect(&[answer]);
+    }
+}

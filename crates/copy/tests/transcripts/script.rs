@@ -413,6 +413,10 @@ impl Script {
                 ToServer::Relay(message) => panic!("a copy sent {message:?}"),
                 ToServer::After(vector) => format!("send after {}", vector.get(STREAM)),
                 ToServer::Become { second } => format!("become {}", if second { "second" } else { "first" }),
+                ToServer::Echo => "echo".into(),
+                ToServer::Unpaced => "unpaced".into(),
+                ToServer::Doze(nap) => format!("doze {}", nap.number),
+                ToServer::Wake { passed } => format!("wake after {passed}"),
                 ToServer::Has(vector) => format!("send has {}", vector.get(STREAM)),
                 ToServer::Inbox(request) => {
                     let hello = self.hello.as_ref().unwrap();

@@ -102,7 +102,8 @@ async fn pass_one(
     mut share: OwnedSemaphorePermit,
 ) -> Result<()> {
     let ToServer::Edits(edits) = message else {
-        pass.pace_edits(if matches!(message, ToServer::After(_)) { 0 } else { REQUEST_COST }).await;
+        let is_free = matches!(message, ToServer::After(_) | ToServer::Echo);
+        pass.pace_edits(if is_free { 0 } else { REQUEST_COST }).await;
         node.send(Input::FromCopy(copy, message, share));
         return Ok(());
     };

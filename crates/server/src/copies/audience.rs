@@ -1,6 +1,6 @@
 //! The copies of one node, and the feed that they are sent. Servers and relays both run this.
 //!
-//! The feed is encoded once and given to every live session at once, so nothing is kept for a slow copy: its
+//! The feed is encoded once and given to every live session at once, so little is kept for a slow copy: its
 //! driver closes it, and it comes back to resume or to load a snapshot. Whatever speaks of "the feed so far"
 //! (`CaughtUp`, `Saved`, `Synced`, `Mark`) is sent straight after the feed.
 
@@ -12,7 +12,7 @@ use loft_wire::{
     Position, Suspects, ToCopy, ToRelay, ToServer, Vector, WINDOW_BYTES, Whose,
 };
 
-use super::feed::{Feed, feed_item_bytes};
+use super::feed::{Feed, Needs, feed_item_bytes};
 use super::followers::Followers;
 use super::host::{Host, News};
 use super::intake::{Vetted, vet};
@@ -48,6 +48,8 @@ pub struct Audience {
     rhythm: Rhythm,
     /// When to look again at spares and early edits.
     queued_us: Option<u64>,
+    /// When the first of the connections whose feed is held back may be written to.
+    throttled_us: Option<u64>,
     /// Whether the unsent feed has something that second connections are not sent.
     has_bulk: bool,
     snapshot: Option<Snapshot>,
@@ -122,7 +124,7 @@ impl Audience {
     /// When to [`poll`](Self::poll) if nothing else happens.
     pub fn deadline_us(&self) -> Option<u64> {
         let feed_us = self.feed.has_unsent().then_some(self.rhythm.next_us());
-        [feed_us, self.rhythm.seconds_us, self.queued_us].into_iter().flatten().min()
+        [feed_us, self.rhythm.seconds_us, self.throttled_us, self.queued_us].into_iter().flatten().min()
     }
 
     /// Takes the first message of a copy.
@@ -199,6 +201,15 @@ impl Audience {
         if matches!(session.stage, Stage::Waiting { .. }) {
             return self.close(host, copy, ErrorKind::Protocol, "a message came before the welcome".into());
         }
+        match message {
+            ToServer::Echo => return session.outlet.hear_echo(host.now_us()),
+            ToServer::Unpaced => return session.outlet.drop_throttle(),
+            ToServer::Doze(nap) if session.is_live() && session.is_second => {
+                return session.outlet.doze(host, nap);
+            }
+            ToServer::Wake { passed } => return session.outlet.wake(host, passed),
+            _ => {}
+        }
         let room_bytes = if session.awaited.is_some() { MAX_AWAITING_BYTES } else { limits.backlog_bytes };
         if host.is_behind() && !session.is_depositor() || session.held_up_bytes > room_bytes {
             let problem = "the server is behind with saving edits";
@@ -222,8 +233,10 @@ impl Audience {
         match (&mut session.held_up, message) {
             (_, ToServer::Become { second }) => {
                 session.is_second = second;
+                // If it dozes, this ends it.
                 session.send_frames(host, &[]);
             }
+            (_, ToServer::Echo | ToServer::Unpaced | ToServer::Doze(_) | ToServer::Wake { .. }) => {}
             (Some(held_up), message) => {
                 session.held_up_bytes += size_bytes;
                 held_up.push_back(message);
@@ -284,9 +297,6 @@ impl Audience {
 
     /// The same, if it may wait until a time for another item to share its packets.
     pub(super) fn show_by(&mut self, item: FeedItem, retires: bool, by_us: u64) {
-        if let FeedItem::Batch { edits, .. } = &item {
-            self.rhythm.unsent_edits += edits.len();
-        }
         self.rhythm.wanted_us = if self.feed.has_unsent() { self.rhythm.wanted_us.min(by_us) } else { by_us };
         if item.is_patch() {
             self.snapshot.iter_mut().for_each(|snapshot| snapshot.mended_upto = 0);
@@ -340,7 +350,9 @@ impl Audience {
     pub fn acknowledge(&mut self, host: &mut impl Host, at: Position, edits: &[Entry]) {
         let is_held = host.now_us() < self.rhythm.next_us();
         for session in self.sessions.values_mut().filter(|it| !it.is_relay) {
-            if session.is_loading() || session.is_first() && is_held {
+            if session.is_loading()
+                || session.is_first() && (is_held || session.outlet.is_throttled(host.now_us()))
+            {
                 session.acknowledge(host, at, edits);
             }
         }
@@ -414,11 +426,13 @@ impl Audience {
             self.send_feed(host);
         }
         let is_seconds_turn = self.rhythm.seconds_us.take_if(|due_us| *due_us <= host.now_us()).is_some();
-        let (mut needs_snapshot, mut left_out) = (false, Vec::new());
+        let (mut needs_snapshot, mut left_out, mut throttled_us) = (false, Vec::new(), None);
         for (&copy, session) in &mut self.sessions {
             session.answer_sought(host, self.has_missing);
-            if is_seconds_turn {
-                session.send_frames(host, &[]);
+            if is_seconds_turn || !session.is_second {
+                let due_us = session.outlet.offer(host, session.is_second);
+                let next_us = if session.is_second { &mut self.rhythm.seconds_us } else { &mut throttled_us };
+                *next_us = next_us.iter().copied().chain(due_us).min();
             }
             if session.is_due(host) {
                 if session.is_live() {
@@ -433,12 +447,15 @@ impl Audience {
                     session.catch_up(host, &[], &feed);
                 }
             }
-            left_out.extend((session.is_loading() && session.is_second).then_some(copy));
+            left_out.extend(
+                (session.is_loading() && session.is_second || session.outlet.has_gap).then_some(copy),
+            );
             needs_snapshot |= session.is_loading()
                 && !session.is_relay
                 && !session.is_second
                 && !self.unmended.holds(session);
         }
+        self.throttled_us = throttled_us;
         left_out
             .into_iter()
             .for_each(|copy| self.close(host, copy, ErrorKind::Unavailable, ONLY_ONCE.into()));
@@ -539,8 +556,14 @@ impl Audience {
                 host.refuse(copy, ErrorKind::Unavailable, ONLY_ONCE.into());
             }
         }
-        let frames = self.feed.take_unsent(self.has_live());
-        self.sessions.values_mut().filter(|it| it.is_live()).for_each(|session| session.feed(host, &frames));
+        let (live, mut needs) = (self.sessions.values().filter(|it| it.is_live()), Needs::default());
+        live.for_each(|session| session.outlet.note_needs(&mut needs, session.is_second));
+        let sending = self.feed.take_unsent(host.now_us(), &needs);
+        for session in self.sessions.values_mut().filter(|it| it.is_live()) {
+            session.outlet.defer(&sending, session.is_second);
+            let due_us = (!session.is_second).then(|| session.outlet.offer(host, false)).flatten();
+            self.throttled_us = self.throttled_us.into_iter().chain(due_us).min();
+        }
         self.rhythm.sent(host.now_us(), &host.limits(), self.sessions.values().filter(|it| it.is_live()));
         host.note(News::Fed);
     }

@@ -6,6 +6,7 @@
 
 use std::borrow::Cow;
 use std::collections::VecDeque;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use loft_wire::{Decoder, FeedItem, Packer, Tally, ToCopy, Unpacker, Vector};
@@ -74,6 +75,58 @@ impl Chunk {
     }
 }
 
+/// The feed is packed in two runs, each message of which rests on those before it. A connection can join one only where
+/// it starts afresh, which costs all that are on it. So those that have been woken have their own.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Run {
+    Main,
+    Woken,
+}
+
+/// The forms in which a sending is needed.
+#[derive(Default)]
+pub(crate) struct Needs {
+    pub withheld: bool,
+    /// These two are by run.
+    pub frames: [bool; 2],
+    pub fresh: [bool; 2],
+}
+
+/// One send of the feed. Each form is made once for all connections, and only if one needs it.
+pub(crate) struct Sending {
+    /// By run.
+    pub frames: [Vec<Bytes>; 2],
+    pub withheld: Option<Arc<Withheld>>,
+}
+
+/// A sending as it is kept for connections that doze.
+pub(crate) struct Withheld {
+    pub made_us: u64,
+    items: Vec<FeedItem>,
+    /// The last of those in each stream.
+    pub raised: Vector,
+    frames: OnceLock<Vec<Bytes>>,
+}
+
+impl Withheld {
+    fn new(made_us: u64, items: &[FeedItem]) -> Self {
+        let mut raised = Vector::default();
+        for item in items {
+            match *item {
+                FeedItem::Batch { stream, seq, .. } => raised.advance(stream, seq),
+                FeedItem::Ruling { number, .. } => raised.rulings = number,
+                FeedItem::Patch { .. } => unreachable!("a patch ends every second connection"),
+            }
+        }
+        Self { made_us, items: items.to_vec(), raised, frames: OnceLock::new() }
+    }
+
+    /// They rest on no earlier ones.
+    pub fn frames(&self) -> &[Bytes] {
+        self.frames.get_or_init(|| frames(&mut Packer::default(), self.items.iter()))
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Feed {
     base: Vector,
@@ -85,7 +138,8 @@ pub(crate) struct Feed {
     end: Vector,
     /// How many of those have been sent.
     sent: usize,
-    packer: Packer,
+    /// By [run](Run).
+    packers: [Packer; 2],
     next_repacking_us: u64,
     /// The rulings that retire writers, each with what was visible before it.
     retirements: VecDeque<(u64, Vector)>,
@@ -124,10 +178,16 @@ impl Feed {
         self.open.push(shown);
     }
 
-    /// The frames for what has not been sent. They continue from the last ones, and are made only if `wanted`.
-    pub fn take_unsent(&mut self, wanted: bool) -> Vec<Bytes> {
+    /// What has not been sent.
+    pub fn take_unsent(&mut self, now_us: u64, needs: &Needs) -> Sending {
         let unsent = &self.open[std::mem::replace(&mut self.sent, self.open.len())..];
-        if wanted { frames(&mut self.packer, unsent.iter()) } else { Vec::new() }
+        let frames = [0, 1].map(|run| {
+            if needs.fresh[run] {
+                self.packers[run] = Packer::default();
+            }
+            frames(&mut self.packers[run], unsent.iter().filter(|_| needs.frames[run]))
+        });
+        Sending { frames, withheld: needs.withheld.then(|| Withheld::new(now_us, unsent).into()) }
     }
 
     /// Packs and drops old items, once all have been sent.
@@ -196,7 +256,7 @@ impl Feed {
             start = &chunk.end;
         }
         lacking.extend(repack(&self.open));
-        self.packer = Packer::default();
+        self.packers[Run::Main as usize] = Packer::default();
         Some(lacking)
     }
 }
@@ -225,7 +285,7 @@ mod tests {
         for seq in 1..=8 {
             feed.push(FeedItem::Ruling { number: seq, ruling: Bytes::new(), sealed: Vec::new() }, false);
             feed.push(FeedItem::Batch { stream, seq, edits: vec![vec![0; MESSAGE_BYTES].into()] }, false);
-            feed.take_unsent(false);
+            feed.take_unsent(0, &Needs::default());
             feed.shrink(24 << 20, &Vector::default());
         }
         let with_rulings = |rulings| {

@@ -10,6 +10,7 @@ mod feed;
 mod followers;
 mod host;
 mod intake;
+mod outlet;
 mod pace;
 mod proxy;
 mod readings;
@@ -19,6 +20,7 @@ mod session;
 mod spread;
 mod sync;
 mod teller;
+mod throttle;
 mod unmended;
 
 use std::collections::BTreeMap;

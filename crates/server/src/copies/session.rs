@@ -8,7 +8,7 @@
 //!   came from a writer that it names.
 //! - An edit is passed on only behind all that it names.
 //! - A depositor is never welcomed. What its edits follow and name is checked when they are [released](super::release).
-//! - A second connection is sent the same frames as a first, several at a time. Its edits wait as spares.
+//! - A second connection is [sent](super::outlet) the feed later than a first, or not at all. Its edits wait as spares.
 //! - A relay may send any writer's edits. It has checked what they name. One that may differ from another
 //!   edit with its number is saved beside that, since the relay has passed on those that follow it.
 
@@ -21,8 +21,10 @@ use loft_wire::{
     Position, ToCopy, ToServer, Vector, Whose,
 };
 
+use super::feed::Run;
 use super::host::{Host, News};
 use super::intake::Vetted;
+use super::outlet::Outlet;
 use crate::CopyId;
 use crate::item::{ENTRY_BYTES, Entry};
 
@@ -76,8 +78,7 @@ pub(super) struct Session {
     queue: VecDeque<(u64, Vetted)>,
     queue_bytes: usize,
     early: Option<Early>,
-    /// The feed that a second connection has yet to be sent.
-    deferred: Vec<Bytes>,
+    pub outlet: Outlet,
     /// What the node must show before it takes more, and since when.
     pub awaited: Option<(Vector, u64)>,
     /// The messages that wait for that, or for a large one to be checked elsewhere.
@@ -87,7 +88,6 @@ pub(super) struct Session {
     pub sought: Option<Vector>,
     /// When it was last asked to move.
     pub nudged_us: u64,
-    sent_us: u64,
     told_time_us: u64,
 }
 
@@ -130,13 +130,12 @@ impl Session {
             queue: VecDeque::new(),
             queue_bytes: 0,
             early: None,
-            deferred: Vec::new(),
+            outlet: Outlet::new(id, host.now_us(), (!is_relay).then_some(hello.level)),
             awaited: None,
             sought: None,
             nudged_us: 0,
             held_up: None,
             held_up_bytes: 0,
-            sent_us: host.now_us(),
             told_time_us: host.now_us(),
         }
     }
@@ -195,15 +194,7 @@ impl Session {
     }
 
     pub fn send_frames(&mut self, host: &mut impl Host, frames: &[Bytes]) {
-        for frame in self.deferred.drain(..).chain(frames.iter().cloned()) {
-            host.send(self.id, frame);
-            self.sent_us = host.now_us();
-        }
-    }
-
-    /// Sends frames of the feed, or on a second connection keeps them for the next send.
-    pub fn feed(&mut self, host: &mut impl Host, frames: &[Bytes]) {
-        if self.is_second { self.deferred.extend_from_slice(frames) } else { self.send_frames(host, frames) }
+        self.outlet.send(host, frames);
     }
 
     /// Answers the hello, and returns what the copy has, in full.
@@ -224,6 +215,7 @@ impl Session {
     pub fn catch_up(&mut self, host: &mut impl Host, snapshot: &[Bytes], feed: &[Bytes]) {
         self.send_frames(host, snapshot);
         self.send_frames(host, feed);
+        self.outlet.run = Some(Run::Main);
         // At `CaughtUp` the copy puts its unsaved edits back on top, and a snapshot cannot tell it which of a
         // retired writer's are in there already. Nor can the stored copy that it opens from.
         if !snapshot.is_empty() || !self.is_open && !self.is_relay {
@@ -418,11 +410,11 @@ impl Session {
 
     pub fn keep_alive(&mut self, host: &mut impl Host, heartbeat: &ToCopy) {
         let now_us = host.now_us();
-        if now_us.saturating_sub(self.sent_us) + host.limits().tick_us > HEARTBEAT_US
+        if self.outlet.is_quiet(host, self.is_second)
             || now_us.saturating_sub(self.told_time_us) >= TIME_INTERVAL_US
         {
             self.told_time_us = now_us;
-            self.send(host, heartbeat);
+            self.outlet.send_heartbeat(host, heartbeat);
             if self.is_relay {
                 self.taken.retain(|&writer, last| last.seq > host.last_seq(writer));
                 self.relayed.retain(|&(writer, seq, _)| seq > host.last_seq(writer));

@@ -429,6 +429,10 @@ impl Cluster {
             }
         }
         for copy in 0..self.copies.len() {
+            if let Some(answer) = self.copies[copy].connection.and(self.copies[copy].answer.clone()) {
+                (0..std::mem::take(&mut self.copies[copy].probes))
+                    .for_each(|_| self.send(copy, answer.clone()));
+            }
             if let Some(edits) = self.copies[copy].take_unsent() {
                 self.send(copy, edits);
             }

@@ -49,6 +49,14 @@ pub struct Copy {
     pub is_caught_up: bool,
     pub is_open: bool,
     pub snapshots: usize,
+    /// Those that it has yet to answer.
+    pub probes: usize,
+    /// What it answers them with.
+    pub answer: Option<ToServer>,
+    /// Its program's.
+    pub level: loft_wire::Level,
+    /// The last word on what it was not sent, and the count of sendings in that.
+    pub withheld: (Vector, u64),
     pub edits_fed: usize,
     pub verdicts: Vec<Verdict>,
     pub synced: u64,
@@ -90,6 +98,10 @@ impl Copy {
             is_caught_up: false,
             is_open: false,
             snapshots: 0,
+            probes: 0,
+            answer: Some(ToServer::Echo),
+            level: loft_wire::Level::own(),
+            withheld: Default::default(),
             edits_fed: 0,
             verdicts: Vec::new(),
             synced: 0,
@@ -123,7 +135,7 @@ impl Copy {
 
     pub fn dial(&mut self, server: usize, id: u64) -> Hello {
         (self.connection, self.decoder, self.error) = (Some((server, id)), Decoder::default(), None);
-        (self.is_caught_up, self.sent_seq) = (false, 0);
+        (self.is_caught_up, self.sent_seq, self.probes) = (false, 0, 0);
         self.inbox_request = None;
         self.unsaved.splice(..0, std::mem::take(&mut self.deposited));
         self.vector.take_if(|_| std::mem::take(&mut self.must_reload));
@@ -134,7 +146,7 @@ impl Copy {
             writers,
             makers: Vec::new(),
             permit: None,
-            level: loft_wire::Level::own(),
+            level: self.level,
             have,
             needs: Vector::default(),
             purpose: if self.is_open { loft_wire::Dialled::Returning } else { loft_wire::Dialled::Opening },
@@ -206,6 +218,11 @@ impl Copy {
                 | loft_wire::ToRelay::Unmended(_),
             ) => {}
             ToCopy::Crowded => (self.error, self.connection) = (Some(ErrorKind::Unavailable), None),
+            ToCopy::Withheld { vector, sendings, .. } => {
+                self.withheld.0.join(&vector);
+                self.withheld.1 = sendings;
+            }
+            ToCopy::Probe => self.probes += 1,
             message @ (ToCopy::Relay(_)
             | ToCopy::Unused
             | ToCopy::Nodes(_)

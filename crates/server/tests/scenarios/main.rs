@@ -10,6 +10,7 @@ mod dates;
 mod deposits;
 mod disk;
 mod failover;
+mod feeds;
 mod fetching;
 mod forecast;
 mod forks;

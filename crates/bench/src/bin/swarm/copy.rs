@@ -9,7 +9,7 @@ use futures_util::future::OptionFuture;
 use futures_util::{FutureExt, SinkExt, StreamExt};
 use loft_authoring::Authoring;
 use loft_copy::wait::Phase;
-use loft_copy::{Link, Uplink};
+use loft_copy::{Dozing, Link, Uplink};
 use loft_layout::{Edit, Layout, Request, Value, Writer};
 use loft_link::{Connector, Socket};
 use loft_wire::{Dialled, FeedItem, Hello, Level, MAX_FRAME_BYTES, ToCopy, ToServer, Vector};
@@ -66,6 +66,9 @@ fn now_us() -> u64 {
 }
 
 async fn say(side: &mut Side, messages: &[ToServer]) {
+    if messages.is_empty() {
+        return;
+    }
     let mut frames = futures_util::stream::iter(messages.iter().flat_map(loft_wire::encode));
     // Its end shows when it is next read.
     _ = side.own.send_all(&mut frames.by_ref().map(|frame| Ok(Message::Binary(frame)))).await;
@@ -117,6 +120,7 @@ pub async fn run(connector: &Connector, plan: &Plan, post: Post, tally: &RefCell
         }
         copy.tend().await;
         let due_us = turns.last().map_or(plan.end_us(), |&(due_us, _)| due_us);
+        let due_us = copy.waking_us().map_or(due_us, |it| it.min(due_us));
         if std::mem::replace(&mut timer_us, due_us) != due_us {
             timer.as_mut().reset(Instant::now() + Duration::from_micros(due_us.saturating_sub(now_us())));
         }
@@ -173,6 +177,11 @@ impl Copy<'_> {
         match own.hear(now_us, frame)? {
             Some(ToCopy::Error { message, .. }) => bail!(message),
             Some(ToCopy::Snapshot { vector, .. }) => self.vector = vector,
+            Some(ToCopy::Probe) => say(own, &[ToServer::Echo]).await,
+            Some(ToCopy::Withheld { nap, vector, sendings }) => {
+                let wake = own.hear_withheld(now_us, nap, &vector, sendings);
+                say(own, wake.as_slice()).await;
+            }
             Some(ToCopy::CaughtUp) => own.phase = Phase::Live,
             Some(ToCopy::Packed(packed)) => {
                 let mut items = own.unpacker.unpack_beyond(&packed, own.arrears.owed())?;
@@ -209,10 +218,19 @@ impl Copy<'_> {
         }
     }
 
-    /// Has the connections change places when a full copy would.
+    fn waking_us(&self) -> Option<u64> {
+        self.sides[1].as_ref()?.waking_us(self.sides[0].as_ref()?)
+    }
+
+    /// Has the second connection doze, wake or become the first when a full copy's would.
     async fn tend(&mut self) {
-        let [first, Some(second)] = &self.sides else { return };
-        if first.as_ref().is_none_or(|first| first.is_outrun_by(second, now_us())) {
+        let [first, Some(second)] = &mut self.sides else { return };
+        if let Some(first) = first.as_ref().filter(|first| !first.is_outrun_by(second, now_us())) {
+            let message = second.tend_nap(first, now_us(), Dozing::default());
+            say(second, message.as_slice()).await;
+        } else {
+            let wake = second.wake(now_us());
+            say(second, wake.as_slice()).await;
             self.sides.swap(0, 1);
             for (side, second) in self.sides.iter_mut().zip([false, true]) {
                 OptionFuture::from(
