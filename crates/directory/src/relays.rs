@@ -5,20 +5,18 @@
 
 use std::collections::BTreeMap;
 
-use loft_roster::{Node, Request, Stage, machine_of, rack_of};
+use loft_roster::{FED_EDITS_PER_S, Node, Request, Stage, machine_of, rack_of};
 use serde::{Deserialize, Serialize};
 
 use crate::health::Health;
 use crate::placing::{Loads, RELAY};
 use crate::{Directory, Duty, Layout};
 
-/// A node that sends its copies more edits a second than this must hold each back for over 5 ms.
-const SENT_EDITS_PER_S: u32 = 160_000;
 /// What each copy of a layout makes at the peak. Relays take seconds to come, so they must be there before it.
 const PEAK_EDITS_PER_S: u32 = 7;
-/// For one node, whatever the rate.
+/// For one node, whatever the rate. With more, it must hold each edit back for over 6 ms.
 const MIN_COPIES: u32 = 16;
-const MAX_COPIES: u32 = 100;
+const MAX_COPIES: u32 = 250;
 const MAX_SITE_RELAYS: usize = 40;
 /// For so many reports, a site keeps relays that it no longer needs.
 const LINGERING_REPORTS: u64 = 12;
@@ -35,7 +33,7 @@ pub struct Crowd {
 impl Crowd {
     /// How many nodes it takes to feed them promptly.
     pub fn nodes(self) -> usize {
-        let each = (SENT_EDITS_PER_S / self.edits_per_s.max(1)).clamp(MIN_COPIES, MAX_COPIES);
+        let each = (FED_EDITS_PER_S / self.edits_per_s.max(1)).clamp(MIN_COPIES, MAX_COPIES);
         self.copies.div_ceil(each) as usize
     }
 

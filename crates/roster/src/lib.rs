@@ -34,6 +34,8 @@ pub const MAX_SEATS: usize = 1_024;
 const MAX_PLAIN_NAMES: usize = 32;
 /// The most relays.
 pub const MAX_RELAYS: usize = 1_024;
+/// How many edits a second one node should send its copies in all. That is about half a gigabit.
+pub const FED_EDITS_PER_S: u32 = 2_500_000;
 
 /// The machine that a server is on: its name, up to any dot.
 pub fn machine_of(server: &str) -> &str {

@@ -81,15 +81,15 @@ fn relays_follow_the_copies_and_outlast_a_cut_and_a_new_planner() {
         world.run(time_ms);
         world.relays("main")
     };
-    assert_eq!(relays_after(&mut world, 135, 3_000, MINUTE_MS).len(), 0);
-    assert_eq!(relays_after(&mut world, 252, 3_000, 15_000).len(), 6);
-    let relays = relays_after(&mut world, 252, 10_000, 15_000);
+    assert_eq!(relays_after(&mut world, 750, 3_000, MINUTE_MS).len(), 0);
+    assert_eq!(relays_after(&mut world, 1_200, 3_000, 15_000).len(), 6);
+    let relays = relays_after(&mut world, 1_200, 32_000, 15_000);
     assert!(relays.len() == 19 && relays.iter().all(|it| it.starts_with("s1")), "{relays:?}");
 
     let version = world.layouts["main"].roster().version;
-    relays_after(&mut world, 252, 0, 30_000);
+    relays_after(&mut world, 1_200, 0, 30_000);
     world.replace_planner();
-    relays_after(&mut world, 230, 10_000, 2 * MINUTE_MS);
+    relays_after(&mut world, 1_100, 32_000, 2 * MINUTE_MS);
     world.cut_until_ms.insert("s1".into(), world.now_ms + 5 * MINUTE_MS);
     world.run(10 * MINUTE_MS);
     assert_eq!(world.layouts["main"].roster().version, version);
@@ -106,10 +106,10 @@ fn idle_copies_have_the_relays_that_their_peak_will_need() {
     let mut world = World::new(8, 6, 180);
     world.sites_each = 6;
     let mut world = with_layouts(world, 2);
-    for (edits_per_s, time_ms) in [(0, 15_000), (10_000, 2 * MINUTE_MS), (0, 5 * MINUTE_MS)] {
+    for (edits_per_s, time_ms) in [(0, 15_000), (40_000, 2 * MINUTE_MS), (0, 5 * MINUTE_MS)] {
         for site in (0..6).map(|it| format!("s{it}")) {
-            world.open_copies("hull-0", &site, 252, edits_per_s);
-            world.open_copies("hull-1", &site, 30, edits_per_s / 20);
+            world.open_copies("hull-0", &site, 960, edits_per_s);
+            world.open_copies("hull-1", &site, 252, edits_per_s / 4);
         }
         world.run(time_ms);
         assert_eq!((world.relays("hull-0").len() / 6 >= 16, world.relays("hull-1").len()), (true, 0));
@@ -166,7 +166,7 @@ fn relays_go_only_where_there_is_room_and_only_if_there_is_room_for_enough() {
         let mut world = yard(9, 3, machines, 1);
         world.usage.insert("hull-0".into(), Usage { memory_mib: 100, millicores: 800 });
         world.run(MINUTE_MS);
-        world.open_copies("main", "s0", 900, 10_000);
+        world.open_copies("main", "s0", 3_000, 20_000);
         world.run(MINUTE_MS);
         assert_eq!(world.relays("main").len(), expected);
         assert!(world.relays("main").iter().all(|it| world.directory.layouts_on(it).next().is_none()));

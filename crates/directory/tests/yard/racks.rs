@@ -130,7 +130,7 @@ fn relays_are_spread_evenly_over_the_racks() {
     let mut world = World::new(6, 3, 90);
     put_in_racks(&mut world, 10);
     world.run(2 * MINUTE_MS);
-    world.open_copies("main", "s1", 252, 3_000);
+    world.open_copies("main", "s1", 1_200, 3_000);
     world.run(MINUTE_MS);
     let mut racks = Vec::from_iter(world.relays("main").iter().map(|it| world.directory.racks[it].as_str()));
     racks.sort_unstable();
@@ -147,7 +147,7 @@ fn relays_by_rack(world: &World) -> [usize; 3] {
 fn relays_take_their_racks_into_their_names_one_at_a_time_and_move_back_to_one_that_returns() {
     let mut world = World::new(6, 3, 90);
     world.run(2 * MINUTE_MS);
-    world.open_copies("main", "s1", 252, 3_000);
+    world.open_copies("main", "s1", 1_200, 3_000);
     world.run(MINUTE_MS);
     assert_eq!((world.relays("main").len(), relays_by_rack(&world)), (6, [0; 3]));
     put_in_racks(&mut world, 10);

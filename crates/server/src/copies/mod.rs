@@ -55,9 +55,6 @@ use crate::workers::{LiveTask, Progress};
 
 /// A batch this large may hold thousands of definitions.
 pub const LARGE_BATCH_BYTES: usize = 64 << 10;
-/// While its site has relays, a server feeds copies itself at most this many edits a second in all. Copies fall
-/// back to it together after an outage, and would otherwise cause the next one.
-const DIRECT_EDITS_PER_S: u64 = 1_000_000;
 const MIN_DIRECT_COPIES: u64 = 8;
 /// For this long after a batch of another site, this site's wait to be sent with the next. They are here long before they reach
 /// their last copy, and would use up the [packets](rhythm) that the others then wait for.
@@ -450,10 +447,11 @@ impl Copies {
         near.filter_map(|peer| cx.peers[peer].least_relayed).chain(self.least_relayed()).min()
     }
 
-    /// How many more copies it would take that come to it and not to a relay.
+    /// How many more copies it would take that come to it and not to a relay. They fall back to it together after an outage, and
+    /// would otherwise cause the next one.
     fn direct_room(&self, cx: &Context) -> i64 {
         let edits_per_s = self.least_at_site(cx).map_or(0, |_| cx.edits_per_s());
-        let limit = DIRECT_EDITS_PER_S
+        let limit = u64::from(loft_roster::FED_EDITS_PER_S)
             .checked_div(edits_per_s)
             .map_or(i64::MAX, |it| it.max(MIN_DIRECT_COPIES) as i64);
         limit - self.len().saturating_sub(self.first_relays()) as i64

@@ -353,7 +353,7 @@ fn an_edit_that_names_a_shape_which_its_server_lacks_is_refused() {
 #[test]
 fn a_busy_server_sends_a_crowd_of_copies_away_only_if_its_site_has_a_relay() {
     let mut cluster = Cluster::new(1, 1);
-    let copies: Vec<usize> = (0..60).map(|_| cluster.open(0)).collect();
+    let copies: Vec<usize> = (0..120).map(|_| cluster.open(0)).collect();
     let work = |cluster: &mut Cluster| {
         for _ in 0..50 {
             (0..250).for_each(|x| cluster.edit(copies[59], set("A.x", x)));
@@ -364,7 +364,7 @@ fn a_busy_server_sends_a_crowd_of_copies_away_only_if_its_site_has_a_relay() {
     cluster.save(copies[59], create("A", 1));
     assert_eq!(work(&mut cluster), 0);
     cluster.connect_as_relay(copies[58], 0);
-    // At 25,000 edits a second it has room for 40 of its 60 connections, one of which the relay has left open.
+    // At 25,000 edits a second it has room for 100 of its 120 connections, one of which the relay has left open.
     assert_eq!(work(&mut cluster), 20);
     assert_eq!(cluster.copies[copies[58]].error, None);
 }

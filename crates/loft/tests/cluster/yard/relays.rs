@@ -46,7 +46,7 @@ fn open_copies_spread_over_new_relays_a_dead_one_is_replaced_and_all_go_with_the
     run(file, "user add ann --role editor --layout hull --out ann.json");
     run(file, "machine replace-after 6s");
     let mut editor = copy(ann, "hull", "a");
-    let (crowd, mut count) = (open_copies(file, 104), 0);
+    let (crowd, mut count) = (open_copies(file, 254), 0);
     let mut edit_until = |what: &str, is_done: &dyn Fn() -> bool| {
         eventually(what, || {
             count += 1;
@@ -56,7 +56,7 @@ fn open_copies_spread_over_new_relays_a_dead_one_is_replaced_and_all_go_with_the
     };
     let is_spread = |cluster: &Cluster| {
         let counts = relays(cluster).into_iter().map(|(_, copies)| copies);
-        counts.clone().sum::<usize>() == 105 && counts.min() >= Some(25)
+        counts.clone().sum::<usize>() == 255 && counts.min() >= Some(61)
     };
     edit_until("all copies are on relays", &|| is_spread(&cluster));
     assert!(located(&cluster).roster.relays.iter().all(|it| loft_roster::rack_of(&it.name).is_some()));
