@@ -78,6 +78,10 @@ impl Bench {
                     let (unpacker, messages) = self.to_copies.entry(copy).or_default();
                     messages.push(match Decoder::default().push(&frame).unwrap().unwrap() {
                         ToCopy::Packed(packed) => ToCopy::Feed(unpacker.unpack(&packed).unwrap()),
+                        ToCopy::Probe => {
+                            self.relay.handle_copy(self.now_us, copy, ToServer::Echo);
+                            continue;
+                        }
                         ToCopy::Crowded => {
                             self.relay.handle_copy_closed(copy);
                             ToCopy::Crowded
@@ -325,7 +329,7 @@ fn a_wave_of_copies_is_not_measured_against_a_count_from_before_it() {
 }
 
 #[test]
-fn sends_are_further_apart_the_more_copies_and_edits_there_are() {
+fn sends_are_further_apart_the_more_copies_there_are_whatever_the_rate() {
     let sends_in_a_second = |copies: u64, edits_per_ms: u64| {
         let mut bench = Bench::serving(1..=copies);
         let link = bench.last_dial(Purpose::Feed);
@@ -340,8 +344,8 @@ fn sends_are_further_apart_the_more_copies_and_edits_there_are() {
         }
         bench.to_copies[&1].1.iter().filter(|message| matches!(message, ToCopy::Feed(_))).count()
     };
-    assert_eq!([sends_in_a_second(25, 3), sends_in_a_second(100, 3)], [500, 125]);
-    assert_eq!(sends_in_a_second(40, 30), 50);
+    assert_eq!([sends_in_a_second(80, 3), sends_in_a_second(200, 3)], [500, 200]);
+    assert_eq!(sends_in_a_second(80, 30), 500);
 }
 
 #[test]

@@ -16,6 +16,7 @@ fn with_reader(reader: Copy) -> Cluster {
     cluster.copies.push(reader);
     cluster.connect(READER, 0);
     cluster.until("it has caught up", |it| it.copies[READER].is_caught_up);
+    cluster.copies[READER].edits_fed = 0;
     cluster
 }
 
