@@ -98,6 +98,23 @@ fn copies_on_a_host_that_takes_few_packets_get_fewer_and_keep_up() {
     assert_eq!(capped.disconnects, 0);
 }
 
+#[test]
+fn so_they_do_whatever_their_number_and_no_queue_stands() {
+    for copies in [69, 72, 78, 81] {
+        let delays =
+            measure(Setting { copies, seconds: 1, host_packets: Some(4_000), ..DIRECT }, Trouble::Calm);
+        assert!(delays.within_us(990) < 80 * MS, "{copies} copies: {}", delays.within_us(990));
+        assert!(delays.queue_us < 40 * MS, "{copies} copies: {}", delays.queue_us);
+    }
+}
+
+#[test]
+fn a_busy_hosts_jitter_is_not_taken_for_a_queue() {
+    let busy = Setting { copies: 18, rate: 1_000, seconds: 2, ..DIRECT };
+    let p99_us = measure(busy, Trouble::BusyHosts).within_us(990);
+    assert!(p99_us < 66 * MS, "{p99_us}");
+}
+
 const PEAK: Setting = Setting { copies: 18, rate: 3_000, ..DIRECT };
 
 #[test]

@@ -48,6 +48,8 @@ pub enum Trouble {
     RackDown,
     /// All share one machine, so hops are short and the disk is uneven.
     OneMachine,
+    /// Each packet to or from a copy waits up to 8 ms for a processor, and half of them under 2.
+    BusyHosts,
 }
 
 /// One run.

@@ -15,6 +15,7 @@ const HOP_US: std::ops::RangeInclusive<u64> = 800..=1_200;
 const SYNC_US: u64 = 700;
 const ONE_MACHINE_HOP_US: std::ops::RangeInclusive<u64> = 100..=500;
 const ONE_MACHINE_SYNC_US: std::ops::RangeInclusive<u64> = 400..=1_400;
+const BUSY_HOST_US: u64 = 8 * MS;
 const SLOW_US: u64 = 40 * MS;
 /// TCP, TLS and WebSocket each take a round trip.
 const HANDSHAKE_HOPS: u64 = 6;
@@ -61,6 +62,7 @@ pub struct Paths {
     first_copy: usize,
     queue: Queue<(usize, Event)>,
     dice: Dice,
+    echo_dice: Dice,
     pub connections: Vec<Connection>,
     by_link: BTreeMap<(usize, Link), usize>,
     /// Nothing more arrives from one server at another before this.
@@ -90,6 +92,7 @@ impl Paths {
             first_copy,
             queue,
             dice,
+            echo_dice: Dice::new(3),
             connections,
             by_link,
             peers_busy_us,
@@ -201,12 +204,25 @@ impl Paths {
     }
 
     pub fn write(&mut self, from: usize, connection: usize, frames: Vec<Bytes>) {
-        let Connection { caller, callee, .. } = self.connections[connection];
+        let caller = self.connections[connection].caller;
         let is_counted = caller >= self.first_copy && self.now_us() >= START_US;
         if is_counted {
             self.packets += 1;
             self.bytes += frames.iter().map(|frame| frame.len() as u64).sum::<u64>();
         }
+        // A probe's answer has dice of its own, so that every other packet's luck is what it would be without it.
+        let is_echo = from == caller && frames == loft_wire::encode(&loft_wire::ToServer::Echo);
+        if is_echo {
+            std::mem::swap(&mut self.dice, &mut self.echo_dice);
+        }
+        self.launch(from, connection, frames, is_counted);
+        if is_echo {
+            std::mem::swap(&mut self.dice, &mut self.echo_dice);
+        }
+    }
+
+    fn launch(&mut self, from: usize, connection: usize, frames: Vec<Bytes>, is_counted: bool) {
+        let Connection { caller, callee, .. } = self.connections[connection];
         let is_lost = is_counted && self.trouble == Trouble::Loss && self.dice.percent(1);
         let hop_us = self.hop_us(from, caller + callee - from);
         let way = &mut self.connections[connection].ways[usize::from(from == caller)];
@@ -255,7 +271,9 @@ impl Paths {
             self.dice.within(if self.trouble == Trouble::OneMachine { ONE_MACHINE_HOP_US } else { HOP_US });
         let [one, other] = [from, to].map(|host| host % self.setting.sites);
         let round_trip_us = self.round_trips_us.get(&[one.min(other), one.max(other)]);
-        self.slowness_us(Trouble::SlowNetwork, from) + round_trip_us.map_or(near_us, |it| it / 2)
+        let is_busy = self.trouble == Trouble::BusyHosts && from.max(to) >= self.first_copy;
+        let busy_us = if is_busy { self.dice.within(0..=1_000).pow(2) * BUSY_HOST_US / 1_000_000 } else { 0 };
+        busy_us + self.slowness_us(Trouble::SlowNetwork, from) + round_trip_us.map_or(near_us, |it| it / 2)
     }
 
     fn slowness_us(&self, trouble: Trouble, host: usize) -> u64 {
