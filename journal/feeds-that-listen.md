@@ -4,15 +4,15 @@ The measures are `swarm`, `bench/copies.py` and `loft-sim delays --host-packets`
 
 ## The problem
 
-A node spaces its sends by a guess: 70 µs for each copy, times the rate over 3,500, up to 20 ms. That is too slow for a good path and too quick for a bad one.
+A node spaced its sends by a guess: 70 µs for each copy, times the rate over 3,500, up to 20 ms. That was too slow for a good path and too quick for a bad one.
 
 | measured on 0.5.0, with a forerunner of `swarm`, on a busy machine | p99, ms | target |
 |---|--:|--:|
 | 1,500 copies at 10,000 edits a second, six sites, no relays; the wire is 40 | 71 | 50 |
 | 25 copies on a host that takes 4,000 packets a second | 188 | 80 |
 
-The simulator has no limit like TCP's window, so there the second case collapses: 75 copies at 500 edits a second, 25 of them on that host, have a p99 of 14.6 s after one second, and 402 disconnections.
-The second feed is half of all bytes to copies.
+The simulator has no limit like TCP's window, so there the second case collapsed: 75 copies at 500 edits a second, 25 of them on that host, had a p99 of 14.6 s after one second, and 402 disconnections.
+The second feed was half of all bytes to copies.
 
 ## The draft
 
@@ -22,7 +22,7 @@ While one is overdue, the connection gets only what goes with its heartbeats. Th
 **A second connection that dozes.** While the first is fed steadily, the copy tells the second to send no edits. With each heartbeat that says what it has withheld, and the first must have brought it. If not, or after a silence of two usual gaps, the copy wakes it, and it goes on from the last such word that was made good.
 A tab has no timer for that, so its second stays awake.
 
-| `loft-sim delays`, single runs | today | the draft |
+| `loft-sim delays`, single runs | the guess | the draft |
 |---|--:|--:|
 | `--copies 96 --rate 3000 --seconds 4`, calm: bytes for each copy and edit | 46.2 | 26.8 |
 | a copy's packets a second, both ways | 1,202 | 1,079 |
@@ -56,11 +56,82 @@ Not built, and why:
 - TCP's own count of what is unacknowledged needs no message, but delayed acknowledgements blur it, and the simulator would not run it.
 - A gap that jumps at one late answer: the last of 1,500 copies would always have just had a stall.
 
+## Real processes, and what they showed
+
+`bench/copies.py --seconds 3` at 10,000 edits a second, three times by turns, on 32 EPYC threads, with no link-time optimisation. `--only 250` gives a server 83 copies, and `--only 750` gives it 250.
+**The machine was overloaded.** Eighteen servers took 0.7 to 1.9 threads each, and one edit in a hundred was made over 20 ms late. So these compare designs on busy hosts, and say nothing of the target of 50 ms. None lost an edit or a connection.
+
+| copies of a server | | p50, ms | p99 | a server, ms/s | a first's reads a second |
+|--:|---|--:|--:|--:|--:|
+| 83 | the guess | 72, 73, 66 | 148, 499, 84 | 1,105 | 83 |
+| | no guess, and no probes | **66, 63, 62** | **89, 88, 83** | 1,340 | 160 |
+| | the draft's throttle | 78, 78, 75 | 115, 93, 100 | 1,415 | 98 |
+| 250 | the guess | 86, 105, 92 | 138, 302, 338 | 1,760 | 65 |
+| | the draft's throttle | 111, 114, 101 | 314, 368, 162 | 1,755 | 62 |
+| 25 on a host of 4,000 packets | the guess | 172, 176, 175 | 215, 219, 218 | 740 | 92 |
+| | the draft's throttle | **72, 74, 73** | **88, 96, 109** | 760 | 73 |
+
+The rows without the guess had the [feeders](#threads-that-write) too. No second connection dozed for long, since such a feed is never steady. With 250 copies, a price of 12 µs in place of 25 changed nothing.
+
+**The draft took jitter for a queue, and lost 14 ms by it.** It allowed a wait of an eighth of the gap, so each millisecond of a busy host's usual wait cost eight. The simulator had no jitter. `loft-sim delays busy-hosts` now has, and showed the same.
+
+**Its 78 ms on the capped host was partly luck.** With 72 copies in place of 75 it gave 181, and with other dice 305. A log of every answer showed why. When traffic starts, an answer takes 130 ms, so three late ones take half a second, and the queue meanwhile grows to 280 ms.
+
+| p99, ms; each row adds to the last | capped, 69 to 81 copies, 1 s | `busy-hosts --copies 18 --rate 1000` |
+|---|--:|--:|
+| no throttle | seconds | 62 |
+| the draft | 75 to 305 | 81 |
+| a wait is allowed up to six times the mean fall from one answer to the next | 839 with 75 | 62 |
+| falls of over 8 ms do not count; fewer probes at a wide gap | 73 to 149 | 77 |
+| after one wait of over 25 ms, the widest gap holds until the next answer | 71 to 76 | 77 |
+| ten times the mean fall | 72 to 74 | 62 |
+
+- A growing queue has no falls, and a busy host has many. But a draining queue has large ones, which made the third row blind.
+- The jump at one late answer, which we had rejected, is harmless if it is not kept. After a mere stall the next answer is prompt, and ends it.
+- Allowing less as the gap widens trapped busy hosts at the widest gap, with 80 ms.
+- Over 8 s the last row gave 81 on the capped host. So the product allows twelve falls but at most 10 ms, and narrows by a 64th.
+
+The final throttle has run with real processes only in tests.
+
+`--copies 27 --rate 3000 --seconds 4`, with no probes and the old price, and then with the table's last row:
+
+| | calm | hang | slow disk | slow network | stalls |
+|---|--:|--:|--:|--:|--:|
+| slowest, ms | 51.3; 51.4 | 55.5; 55.5 | 52.3; 52.2 | 55.8; 56.4 | 56.2; 55.9 |
+| bytes for each copy and edit | 48; 32 | 46; 36 | 48; 36 | 48; 41 | 48; 35 |
+
+## Tabs
+
+A tab declines probes. Its worker answers only between frames, which would look like a queue, and its node already writes to it at most every 3 ms.
+
+## The limit
+
+A send in a burst costs 3 to 4 µs, or 5 to 7 if it wakes its reader on the same machine. The feed is about 20 bytes an edit, packed once.
+
+| copies of a server, at 10,000 edits a second | first copy to last, at 5 µs | a send every | writes a second | their processor, ms/s | Mbit/s, with seconds dozing |
+|--:|--:|--:|--:|--:|--:|
+| 83 | 0.4 ms | 2.1 ms | 40,000 | 200 | 130 |
+| 250 | 1.3 ms | 6.3 ms | 40,000 | 200 | 400 |
+
+So 83 copies need add only 2.5 ms, and 250 add 7.6. Relays are planned by 250 copies and 2,500,000 edits a second for each node.
+On the overloaded machine a write cost about 28 µs with 83 copies, and 38 with 250. That is a server's time beyond the capped run's, over its copies' reads, and it includes loopback's receiving.
+
+## Threads that write
+
+Only 128 connections share the engine's thread and get [direct writes](what-a-packet-costs.md#direct-writes). `experiments/feeders` leaves the engine 32. Up to four other threads take the rest, and each is woken once for a send. The same runs, all with the draft's throttle:
+
+| | 83 copies: p50 | p99 | ms/s | 250 copies: p50 | p99 | ms/s |
+|---|--:|--:|--:|--:|--:|--:|
+| all on the engine's thread | 79, 89, 83 | 192, 655, 112 | 1,145 | 110, 417, 108 | 443, 1,056, 345 | 1,165 |
+| **128 there, and the rest in the pool** | 80, 83, 76 | 104, 404, 98 | 1,335 | 107, 133, 94 | 225, 421, 309 | 1,895 |
+| feeders | 78, 78, 75 | 115, 93, 100 | 1,415 | 111, 114, 101 | 314, 368, 162 | 1,755 |
+
+We had guessed that the limit was a cliff. Lifting it is worse, since the engine then fills its core. Feeders are no better than the pool beyond the noise, so they stay out. They might win where cores are free, which was not measured.
+
 ## What is left
 
-1. Apply the patch, put `X_WARY=3 X_GPW=8` into the constants, and delete `knob`. Only the crates that the simulator uses were ever compiled with it. Sixty seeds passed, with copies set to doze at any pace, before the table's third row.
-2. It has no tests of its own, and `delays` as a test has not run with it. Test a wake that comes after what was withheld is gone, a `Synced` on a dozing connection, a tab, and 0.5.0 at either end.
-3. Time it with real processes. A busy host's jitter may widen gaps or prevent naps, and the simulator has none. The lower price also raises a server's packets wherever it has over 20 copies or so.
-4. A first connection that is late without being silent is noticed only at the dozing second's next heartbeat, up to 30 ms later. No run has that trouble yet.
-5. Relays are still planned by 160,000 edits a second for each node, which came from the guess, and servers send copies away above 1,000,000. Both should go by about 250 copies and by bytes.
-6. Only 128 connections get [direct writes](what-a-packet-costs.md#direct-writes), and a server of the first case has 166. Whether that is a cliff has not been measured.
+- The target of 10 ms above the wire is not shown. One machine cannot hold six sites at this rate with cores to spare.
+- A write costs five to seven times the limit, and we have no profile of why.
+- Where hosts jitter, second connections stay awake, and are still half of the bytes.
+- The capped host is near its limit even at the widest gap, with heartbeats, spares and acknowledgements. A mark to all its copies at once queues for 25 to 30 ms.
+- A first connection that is late without being silent is noticed only at the dozing second's next heartbeat, up to 30 ms later. No run has that trouble.

@@ -4,6 +4,8 @@ Only the first layout could have relays, and somebody had to start them. The aim
 
 ## How many
 
+The rule is now 250 copies and 2,500,000 edits a second for each node, since [the feed's pace](feeds-that-listen.md#the-limit) no longer goes by the rate. The first one came about as follows.
+
 The manual's rule, 100 copies or 1,200,000 edits a second for each relay, is what a relay can bear. It gives three relays to a site of 250 copies. But a relay spaces
 its sends by 0.107 ms for each copy, times the rate over 3,500. At 83 copies that reaches the cap of 20 ms, which is twice the whole allowance, and no better than three servers.
 
