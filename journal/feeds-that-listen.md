@@ -91,6 +91,8 @@ The rows without the guess had the [feeders](#threads-that-write) too. No second
 - Allowing less as the gap widens trapped busy hosts at the widest gap, with 80 ms.
 - Over 8 s the last row gave 81 on the capped host. So the product allows twelve falls but at most 10 ms, and narrows by a 64th.
 
+The calm test allows a slowest edit of 50 ms, and gave 50.2 while answers drew their hops from the same dice as other packets. The feed's price made no difference to that. With dice of their own it gives 49.6, where the guess gave 49.7.
+
 The final throttle has run with real processes only in tests.
 
 `--copies 27 --rate 3000 --seconds 4`, with no probes and the old price, and then with the table's last row:

@@ -198,11 +198,11 @@ impl Link for Connection {
             loop {
                 match self.frames.pop_front() {
                     None => self.frames = std::mem::take(&mut self.drain.recv().await?.item).into(),
-                    Some(frame) => {
-                        if let Some(message) = self.decoder.push(&frame).ok()? {
-                            return Some(message);
-                        }
-                    }
+                    Some(frame) => match self.decoder.push(&frame).ok()? {
+                        Some(ToCopy::Probe) => self.send(ToServer::Unpaced),
+                        Some(message) => return Some(message),
+                        None => {}
+                    },
                 }
             }
         })

@@ -552,7 +552,8 @@ impl Audience {
             return;
         }
         if std::mem::take(&mut self.has_bulk) {
-            for (copy, _) in self.sessions.extract_if(.., |_, it| it.is_second && it.is_live()) {
+            let is_spared = |it: &Session| it.is_live() && (it.is_second || it.outlet.is_dozing());
+            for (copy, _) in self.sessions.extract_if(.., |_, it| is_spared(it)) {
                 host.refuse(copy, ErrorKind::Unavailable, ONLY_ONCE.into());
             }
         }
