@@ -43,7 +43,7 @@ scenario("an open tab moves to the relays that a crowd brings", machines, async 
   cluster.command("import", generate("layout"), "--layout", "hull");
   const tab = await openTab(0, new URL("../hull/", cluster.urlAt(0)).href);
   await becomes(nodeOf(tab), "a-2");
-  const script = generate("script", "--clients", "101", "--rate", "101", "--seconds", "1");
+  const script = generate("script", "--clients", "251", "--rate", "251", "--seconds", "1");
   cluster.run(["load", "--cluster", cluster.file, "--layout", "hull", "--script", script, "--hold"]);
   await tab.says("status-node", /^a-[13]\.r/);
   await tab.page.close();
