@@ -93,7 +93,8 @@ The rows without the guess had the [feeders](#threads-that-write) too. No second
 
 The calm test allows a slowest edit of 50 ms, and gave 50.2 while answers drew their hops from the same dice as other packets. The feed's price made no difference to that. With dice of their own it gives 49.6, where the guess gave 49.7.
 
-The final throttle has run with real processes only in tests.
+**On separate machines the price of 25 µs loses.** With 1,500 copies, six-core servers and no rounds, the median host's p50 and p99 went from 80 and 151 ms to 94 and 166. A server's segments went from 52,000 a second to 83,000, and packets are what those hosts lack.
+The second feed also grew, from 18 bytes an edit to 33, and to as much as 37 in the runs above. The likely cause is short naps: each waking sends frames that stand alone, and starts the woken connections' packer afresh.
 
 `--copies 27 --rate 3000 --seconds 4`, with no probes and the old price, and then with the table's last row:
 
@@ -134,6 +135,6 @@ We had guessed that the limit was a cliff. Lifting it is worse, since the engine
 
 - The target of 10 ms above the wire is not shown. One machine cannot hold six sites at this rate with cores to spare.
 - A write costs five to seven times the limit, and we have no profile of why.
-- Where hosts jitter, second connections stay awake, and are still half of the bytes.
+- Where hosts jitter, dozing costs more bytes than it saves.
 - The capped host is near its limit even at the widest gap, with heartbeats, spares and acknowledgements. A mark to all its copies at once queues for 25 to 30 ms.
 - A first connection that is late without being silent is noticed only at the dozing second's next heartbeat, up to 30 ms later. No run has that trouble.
