@@ -25,6 +25,13 @@ pub const RELAY_HELLO: u8 = 5;
 pub const TICK_US: u64 = 50_000;
 const EPOCH_US: u64 = 1_800_000_000_000_000;
 
+/// A node keeps its deadlines for this long after each tick, so that a wait for a round does not take a whole one.
+const PUNCTUAL_US: u64 = 9_000;
+
+fn at(monotonic_us: u64) -> Now {
+    Now { monotonic_us, wall_us: EPOCH_US + monotonic_us }
+}
+
 pub fn piece(kind: u8, number: usize, bytes: &[u8]) -> Vec<u8> {
     [&[kind, number as u8], bytes].concat()
 }
@@ -52,7 +59,7 @@ impl Node {
         };
         let identity = Identity { cluster: "c".into(), layout: "main".into(), server: me.to_string() };
         let store = Store::create(Arc::new(MemoryDisk::default()), &identity).unwrap();
-        let now = Now { monotonic_us: 0, wall_us: EPOCH_US };
+        let now = at(0);
         let (server, workers) = loft_server::start(config, store, now).unwrap();
         Node { server, workers: workers.into(), now, decoders: BTreeMap::new(), is_well_fed: true }
     }
@@ -60,10 +67,7 @@ impl Node {
     /// Decodes as a real node does, and returns None if that fails.
     fn receive(&mut self, piece: &[u8]) -> Option<()> {
         match *piece {
-            [TICK, _] => {
-                self.now =
-                    Now { monotonic_us: self.now.monotonic_us + TICK_US, wall_us: self.now.wall_us + TICK_US }
-            }
+            [TICK, _] => self.now = at((self.now.monotonic_us / TICK_US + 1) * TICK_US),
             [kind @ (HELLO | RELAY_HELLO), copy, ref bytes @ ..] if !self.decoders.contains_key(&copy) => {
                 let handle = if kind == HELLO { Server::handle_hello } else { Server::handle_relay_hello };
                 handle(&mut self.server, self.now, copy.into(), Hello::decode(bytes).ok()?);
@@ -96,7 +100,11 @@ impl Node {
                 }
             }
             if !has_worked {
-                return outputs;
+                let (now_us, due_us) = (self.now.monotonic_us, self.server.next_deadline_us());
+                if !(now_us + 1..now_us - now_us % TICK_US + PUNCTUAL_US).contains(&due_us) {
+                    return outputs;
+                }
+                self.now = at(due_us);
             }
         }
         panic!("the server gives its workers jobs without end");
