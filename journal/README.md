@@ -208,6 +208,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Trying to break a ring](trying-to-break-a-ring.md)
 - [A reading of the tests that changed for level 8](a-reading-of-the-tests-changed-for-level-8.md)
 - [A second reading, and a trial of the recorded order](a-second-reading-for-level-8.md)
+- [A reading of rounds, paced feeds and a part's papers](a-reading-of-rounds-feeds-and-parts.md)
 - [Reading Loft against what it relies on](reading-against-our-dependencies.md)
 - [Where the documents disagreed](where-the-documents-disagreed.md)
 - [Two advisories that come with raft-rs](advisories.md)
