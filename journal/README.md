@@ -204,6 +204,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Checking exact settlement, second connections and QUIC from outside](checking-the-fourth-round.md)
 - [Checking proxies, branches and comments from outside](checking-the-fifth-round.md)
 - [Checking an absent site from outside](checking-an-absent-site.md)
+- [Checking rounds, paced feeds and large edits from outside](checking-the-sixth-round.md)
 - [Clients' records through thin lines, heals and an upgrade](records-through-thin-lines.md)
 - [Trying to break a ring](trying-to-break-a-ring.md)
 - [A reading of the tests that changed for level 8](a-reading-of-the-tests-changed-for-level-8.md)
