@@ -329,7 +329,7 @@ fn a_wave_of_copies_is_not_measured_against_a_count_from_before_it() {
 }
 
 #[test]
-fn sends_are_further_apart_the_more_copies_there_are_whatever_the_rate() {
+fn sends_are_further_apart_the_more_copies_and_edits_there_are() {
     let sends_in_a_second = |copies: u64, edits_per_ms: u64| {
         let mut bench = Bench::serving(1..=copies);
         let link = bench.last_dial(Purpose::Feed);
@@ -345,7 +345,7 @@ fn sends_are_further_apart_the_more_copies_there_are_whatever_the_rate() {
         bench.to_copies[&1].1.iter().filter(|message| matches!(message, ToCopy::Feed(_))).count()
     };
     assert_eq!([sends_in_a_second(80, 3), sends_in_a_second(200, 3)], [500, 200]);
-    assert_eq!(sends_in_a_second(80, 30), 500);
+    assert_eq!(sends_in_a_second(80, 30), 50);
 }
 
 #[test]

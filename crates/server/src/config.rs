@@ -31,7 +31,7 @@ pub struct Config {
     /// Under a steady load, sends of the feed are this far apart for each copy, since each is a packet for each copy.
     /// A short burst of batches does not wait.
     pub feed_interval_per_copy_us: u64,
-    /// But the feed waits no longer than this.
+    /// But the feed waits no longer than this, unless there are very many edits.
     pub feed_interval_us: u64,
     /// How often an alert server sends each peer a report. With many servers at other sites, those take turns.
     pub report_interval_us: u64,

@@ -297,6 +297,9 @@ impl Audience {
 
     /// The same, if it may wait until a time for another item to share its packets.
     pub(super) fn show_by(&mut self, item: FeedItem, retires: bool, by_us: u64) {
+        if let FeedItem::Batch { edits, .. } = &item {
+            self.rhythm.unsent_edits += edits.len();
+        }
         self.rhythm.wanted_us = if self.feed.has_unsent() { self.rhythm.wanted_us.min(by_us) } else { by_us };
         if item.is_patch() {
             self.snapshot.iter_mut().for_each(|snapshot| snapshot.mended_upto = 0);
