@@ -1,6 +1,6 @@
 # A reading of rounds, paced feeds and a part's papers
 
-A model that wrote none of these changes read them, from `e278fe5f` to `d4434d3f`, and also `917b9090` and `f77b4f51`. It asked whether any can lose an edit or give a wrong answer, and whether each changed test is as strict as it was.
+A model that wrote none of these changes read them, from `e278fe5f` to `02ab00e3`, and also `917b9090` and `f77b4f51`. It asked whether any can lose an edit or give a wrong answer, and whether each changed test is as strict as it was.
 **It is from reading,** but for the runs at the end. It found no loss and no wrong answer. No stored format changed.
 
 ## Tests that changed
@@ -14,7 +14,7 @@ A model that wrote none of these changes read them, from `e278fe5f` to `d4434d3f
 | `delays`, on a host that takes few packets | It had to fail, and now passes at the same limit, with no disconnect and four more counts of copies. Stricter |
 | The fuzzers' server | It now keeps deadlines for 9 ms after each tick. With rounds, each fsync had cost a whole tick. Its assertions and counts are the same |
 | Relays' plans, in the directory, on processes and in the browser | Their crowds follow the new rule of 250 copies. The browser's still had 101, which brings no relay, until this reading |
-| A relay's interval, and a busy server's room for copies | They have the new constants. A feed no longer slows with the rate, so that case now asserts the opposite |
+| A relay's interval, and a busy server's room for copies | They have the new constants, and are as exact |
 | Seeds | No count, range or limit changed. Three in five copies now doze at once |
 | `a_slow_beat_falls_on_every_quicker_one` | Deleted with the wall clock that it tested |
 | `ships.rs` | Scripts with and without a specification may now differ in `y` and `dy`. That is the change that was meant |
@@ -36,7 +36,7 @@ Two faults were fixed before they landed. A connection that dozed and then becam
 
 ## Runs
 
-| with rounds and paced feeds | |
+| with rounds and paced feeds, before `02ab00e3` | |
 |---|---|
 | One client of 0.5.0 and three new ones, 4,500 edits, each of three servers paused in turn. Once with servers of 0.5.0, and once with new ones on those folders | All digests agreed. Both programs gave the same bytes for the whole export and for a part |
 | The fault test under load, with its old script | 3 of 3 passed |
