@@ -96,6 +96,19 @@ The calm test allows a slowest edit of 50 ms, and gave 50.2 while answers drew t
 **On separate machines the price of 25 µs loses.** With 1,500 copies, six-core servers and no rounds, the median host's p50 and p99 went from 80 and 151 ms to 94 and 166. A server's segments went from 52,000 a second to 83,000, and packets are what those hosts lack.
 The second feed also grew, from 18 bytes an edit to 33, and to as much as 37 in the runs above. The likely cause is short naps: each waking sends frames that stand alone, and starts the woken connections' packer afresh.
 
+Those were three runs against two, by turns. With rounds too, single runs on the same machines, which had grown noisier, had:
+
+| a packet's price, µs | the median host: p50 / p99 | a first's reads a second | a second's bytes an edit | a server's segments a second |
+|--:|--:|--:|--:|--:|
+| 25 | 108 / 201 | 135 | 29 | 68,000 |
+| 70 | 102 / 196 | 121 | 19 | 57,000 |
+| 190, which is about the old guess at this rate | **91 / 184** | 102 | 18 | 50,000 |
+
+Five more runs, with both controls, failed: their servers were not yet up when the copies dialled.
+
+**So the rate spaces the feed again,** beside the throttle. The price is 25 µs up to 3,500 edits a second, and grows with the square of the rate, to the old guess's at 10,000. That form was chosen to leave the lower rates as tested, and was not timed by turns.
+It gives up the 9 ms that one machine gained without the guess. The throttle hears a copy's path, and not the sender's own cost. A price that the node measures for its writes would suit both kinds of host, and is not built.
+
 `--copies 27 --rate 3000 --seconds 4`, with no probes and the old price, and then with the table's last row:
 
 | | calm | hang | slow disk | slow network | stalls |

@@ -49,3 +49,42 @@ The last copy varies tenfold from run to run, with whichever host is starved. Wi
 With `swarm` in place of full copies and no relays, ten of the hosts had 78 to 106 / 134 to 173. A server then sent 51,000 TCP segments a second, and its machine was 29% idle.
 
 We wasted two runs: the hosts watched from the planned start, and the copies had opened 30 s later. Those two rows have no shares of time.
+
+## The full size, with rounds and paced feeds
+
+Twenty layouts of a million shapes have 5,015 full copies and 20,000 edits a second, for 30 s with TLS, at `02ab00e3`. Each of six sites has 16 machines of six cores in four racks, and 23 hosts of eight cores for copies. The 500 layouts at rest were left out.
+The busiest layout has 1,500 copies and half of the edits, with no relays. This is one run. Every layout ended on one digest with nothing lost.
+
+| ms from the edit, typical / slowest 1% | the first copy | half of the hosts | 90% | the last |
+|---|--:|--:|--:|--:|
+| the busiest: on its author's copy | 1.0 / 119 | | | |
+| saved | 32 / 310 | | | |
+| on the copies of its own site | 30 / 174 | 63 / 210 | 106 / 316 | 194 / 1,263 |
+| on those of the other sites | 77 / 223 | 126 / 270 | 198 / 419 | 661 / 1,654 |
+| **on all** | | | | **719 / 1,671** |
+| **the limit** | | | | **83 / 132** |
+| the next, of 185 copies: on its author's copy | 0.5 / 10 | | | |
+| saved | 22 / 94 | | | |
+| on the copies of its own site | 18 / 74 | 28 / 102 | | 36 / 131 |
+| on those of the other sites | 66 / 121 | 87 / 144 | 111 / 186 | 121 / 206 |
+| **on all** | | | | **121 / 207** |
+| **the limit** | | | | **74 / 118** |
+
+The 19 smaller layouts had 97 to 140 / 130 to 255. That is 1.1 to 2.2 times the limit at p99, and the busiest is 13 times. None is within 10 ms of it.
+
+| share of the processors' time | programs | kernel, mostly packets | disk | withheld by the host | idle |
+|---|--:|--:|--:|--:|--:|
+| servers' machines | 22% | 26% | 5% | 21% | 25% |
+| hosts of the busiest layout's copies | 32% | 9% | 0% | 21% | 39% |
+| hosts of the next one's | 15% | 15% | 0% | 18% | 52% |
+
+A bare round trip in a site took 7 / 58 ms, one between sites 87 / 146, and an fsync 1.9 / 39. So these hosts were twice as slow as the first, and **the two tables do not show a gain or a loss.**
+
+**The last were again on slower machines.** Three hosts of 60 were last for 95% of the busiest layout's edits. They lost 52 to 65% of their time, and had 11 to 18 threads waiting for a core. On a middling host the last copy came 28 ms after the first, and on the worst 440.
+
+## What stands in the way
+
+- **The tail is a copy's work on a starved host.** At 10,000 edits a second a copy of a million shapes takes 0.12 of a core, so 25 need three cores, and the worst hosts get fewer. No server can repeat that work for it. A cheaper copy would help, and we have no profile of one at this size.
+- **Below the 90%, servers are busy with packets.** Their machines are a quarter idle, and the kernel and the tunnel take more than Loft's own code. The tunnel's threads wait for three cores, which is in the bare times too.
+  Sending the feed more often [made edits later](feeds-that-listen.md#real-processes-and-what-they-showed). A server at 530 edits a second still syncs about 490 times a second, [with rounds too](one-cadence.md), and a machine has nearly four such.
+- **These machines cannot show the target.** Their bare paths alone put the limit at 118 ms or more, against 50.
