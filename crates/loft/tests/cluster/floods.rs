@@ -75,6 +75,29 @@ fn a_connection_that_does_not_wait_for_answers_is_refused_and_can_send_again() {
 }
 
 #[test]
+fn answers_to_probes_behind_an_edit_that_is_larger_than_the_window_are_no_flood() {
+    let cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    let (ann_file, ann) = add(&cluster, "ann", "editor");
+    let (node, writer) = (&cluster.file.nodes[0], Author::of_secret(&ann).writer(1));
+    let note = "Prime within four hours. ".repeat(150);
+    let shape = |it| json!({"op": "create", "shape": format!("S{it}"), "kind": "box", "x": 7, "note": format!("{note}{it}")});
+    let request = json!({"op": "batch", "edits": Vec::from_iter((0..1_500).map(shape))});
+    let request = loft_formats::parse_edit(&request.to_string()).unwrap();
+    let edit = Layout::new().author(Writer::from_random(writer), 1_000, &request).unwrap().edit.encode();
+
+    let mut socket = connect(&node.address, &ann, writer).unwrap();
+    for frame in [ToServer::Edits(vec![edit.into()]), ToServer::Echo].iter().flat_map(encode) {
+        socket.write(frame.into()).unwrap();
+    }
+    socket.flush().unwrap();
+    let mut copy = Copy::open(&ann_file, "a");
+    eventually("the edit is saved", || {
+        assert!(!cluster.log(&node.name).contains("over the limit"));
+        copy.sync().get("S1499.x") == 7
+    });
+}
+
+#[test]
 fn a_client_refuses_a_flood_and_saves_all_that_it_took() {
     let cluster = Cluster::start(&WITH_RELAY);
     let events = pipe(&cluster, [create("F")].into_iter().chain((1..=300_000).map(|x| set("F", x))));

@@ -46,10 +46,9 @@ pub async fn pass_on(
     };
     let read = async move {
         while let Some((message, size_bytes)) = reader.message_from(Some(pass)).await? {
-            // A sync may follow an import, which is larger than any window.
             let is_past_window = window_of(&message).fetch_add(counted_bytes(&message, size_bytes), Relaxed)
                 > MAX_WAITING_BYTES
-                && !matches!(message, ToServer::Sync { .. });
+                && !may_follow_a_full_window(&message);
             if is_past_window || sender.try_send((message, size_bytes)).is_err() {
                 return Err(flood(pass).into());
             }
@@ -71,6 +70,13 @@ pub async fn pass_on(
         anyhow::Ok(())
     };
     tokio::try_join!(biased; read, pass_each).map(drop)
+}
+
+/// One edit can be larger than any window. A sync may follow it, and what tends the feed does not wait for it. Each of
+/// these is a few bytes long, and counts towards [`MAX_WAITING_MESSAGES`].
+fn may_follow_a_full_window(message: &ToServer) -> bool {
+    use ToServer::{Become, Doze, Echo, Sync, Unpaced, Wake};
+    matches!(message, Sync { .. } | Echo | Unpaced | Doze(_) | Wake { .. } | Become { .. })
 }
 
 /// How much of a message of some size counts towards its window.
