@@ -49,19 +49,6 @@ give_way() {
     renice --priority "$1" --pid $BASHPID >/dev/null
 }
 
-# The rest of a lane gets half the cores, and those only while nothing else wants them.
-keep_to_spare_cores() {
-    [ "$cores" -ge $CORES_FOR_LANES ] || return 0
-    local lane=$BASHPID
-    python3 - "$lane" <<'PYTHON'
-import os, sys
-
-lane, cores = int(sys.argv[1]), sorted(os.sched_getaffinity(0))
-os.sched_setaffinity(lane, cores[len(cores) // 2 :])
-os.sched_setscheduler(lane, os.SCHED_IDLE, os.sched_param(0))
-PYTHON
-}
-
 # after LANE...: waits until those of them that are running have ended.
 after() {
     local lane
