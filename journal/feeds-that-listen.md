@@ -116,6 +116,9 @@ It gives up the 9 ms that one machine gained without the guess. The throttle hea
 | slowest, ms | 51.3; 51.4 | 55.5; 55.5 | 52.3; 52.2 | 55.8; 56.4 | 56.2; 55.9 |
 | bytes for each copy and edit | 48; 32 | 46; 36 | 48; 36 | 48; 41 | 48; 35 |
 
+**An answer was taken for a flood.** A node refuses a connection that sends more while over two windows wait, and one large edit is more than that. Only a `Sync` was let through behind it. So an answer to a probe ended the connection, again after each reconnection, and the edit was never saved.
+The simulator has no such guard, and the fault checks missed it. A test of queries found it by the 19 MB that it sets up with. What tends the feed may now follow a full window.
+
 ## Tabs
 
 A tab declines probes. Its worker answers only between frames, which would look like a queue, and its node already writes to it at most every 3 ms.

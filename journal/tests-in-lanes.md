@@ -97,11 +97,10 @@ Tests run for about as long as they build, so the last two lose what they gain. 
 | the profile `checks`, and no examples, which Clippy checks and no test runs | the native build's `rustc` takes 3,950 s in place of 8,330 |
 | `planted` shares that build's folder and features | it builds four crates, and not the core and its dependencies again |
 | the refusal of planted faults is checked with the workspace's features, and lints use level 0 | dependencies are checked once; not timed |
-| the seeds go on beside the tests in real time | their processor time, which a review put at 40 minutes, no longer delays the quiet period |
 | `plans` is a lane | it no longer follows the 220 s of known issues |
 
-**The seeds are back beside the clusters, but fenced.** They use no disk. They and the models keep to half the cores, under `SCHED_IDLE`. The models had every core before.
-Niceness was a weak fence: Linux shares processors between sessions first, and Chromium and a machine's children each start one. Whether this is as steady as the quiet period, only whole runs can show.
+**Seeds beside the clusters were slower.** They and the models kept to half the cores, under `SCHED_IDLE`, so that the tests in real time need not wait for them. In the one whole run, on a machine that had other work, the browser's tests ended at 1,035 s and the seeds at 1,246.
+The models had not ended at 1,300. So the seeds have every core again, before the quiet period.
 
 **Fewer test programs was a wrong guess.** Linking is not their cost. Each compiled the core's generic code again, and at level 1 Rust shares that between crates. The 74 now take 640 s, and merging the small ones would save under a third of that.
 

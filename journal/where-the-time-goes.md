@@ -82,6 +82,11 @@ A bare round trip in a site took 7 / 58 ms, one between sites 87 / 146, and an f
 
 **The last were again on slower machines.** Three hosts of 60 were last for 95% of the busiest layout's edits. They lost 52 to 65% of their time, and had 11 to 18 threads waiting for a core. On a middling host the last copy came 28 ms after the first, and on the worst 440.
 
+The busiest layout then ran alone on the same machines, with 321 / 614 ms and `saved` at 186 for p99. So its neighbours, or the hour, cost it more than half.
+
+**A rack's loss of power under load is still not measured.** It was set by the clock, and fell 5 s after the last edit, while the copies were syncing. That run ended on one digest with nothing lost, and the rack's servers came back with the same.
+This is the second time, so the player should set the fault off itself.
+
 ## What stands in the way
 
 - **The tail is a copy's work on a starved host.** At 10,000 edits a second a copy of a million shapes takes 0.12 of a core, so 25 need three cores, and the worst hosts get fewer. No server can repeat that work for it. A cheaper copy would help, and we have no profile of one at this size.
