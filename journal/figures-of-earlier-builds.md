@@ -846,3 +846,95 @@ These are three runs at `47a52f7` on an idle 32-core EPYC, with TLS. All ended r
 
 The line does not explain the two misses: a save never crosses it, and a and b merged their patches within 30 ms of each other. They are about as long as a copy [stands still to merge one](../docs/replication.md#gaps-and-fetching).
 One run on a machine with three times more work than cores took 7 s to show all, and 50 s to settle.
+
+## Before rounds: on one machine
+
+`bench/main_job.py --seconds 8 --seed SEED CASE`, with 96 copies at 3,000 edits a second.
+The wire takes 42 ms. A late build of 0.6.0 ran by turns with 0.5.0 on seeds 9621, 9622 and 9623:
+
+| `ordinary` | 0.6.0 | 0.5.0 |
+|---|--:|--:|
+| `visible_ms`, p99; the target is 50 | 51.7, 51.9, 52.0 | 56.1, 52.7, 52.0 |
+| `verdict_ms`, p99 | 105, 96, 99 | 104, 100, 102 |
+| a server's processor time, ms a second | 736, 762, 784 | 802, 808, 791 |
+| the largest one's peak memory, MB | 560, 560, 560 | 549, 547, 545 |
+
+Most of that time [goes on packets and fsyncs](what-a-packet-costs.md). `LOFT=PROGRAM bench/main_job.py --loft bench/crowded --seconds 6 --clients 12 rate=20000` holds three servers to each core:
+
+| 20,000 edits a second | 0.6.0 | 0.5.0 |
+|---|--:|--:|
+| `verdict_ms`, p99; the target is 250 | 1,184, 1,282, 415 | 4,329, 6,914, 3,588 |
+| `visible_ms`, p99 | **254, 740,** 126 | 225, 603, 128 |
+
+The other cases were last timed on 0.4.0. That ran by turns with 0.3.0 (`6657915f`) as `59dcf5ba`, and with 0.1.0 (`07f9269`) as `9ad3d50a`. All had the same inputs, and each was played by its own `loft load`.
+Each cell has seeds 7301, 7302 and 7303, to which nothing was tuned.
+
+| `visible_ms`, p99; the target is 50 | 0.4.0 | 0.3.0 | 0.4.0 | 0.1.0 |
+|---|--:|--:|--:|--:|
+| `ordinary` | 54, 52, 51 | 71, 57, 53 | 52, 52, 52 | 56, 56, 56 |
+| `selections,pastes` | 71, 149, 142 | -, -, - | **77, 139, 141** | 71, 111, 127 |
+| `locks,moves,tug` | 127, 85, 84 | -, 6,443, - | 101, 93, 87 | 6,087, 143, 274 |
+| `knots` | 148, 162, 167 | 150, 227, 393 | 109, 198, 112 | 1,158, 9,003, 2,755 |
+
+A dash is a run that had not opened, played and synced in 30 s, so its result was not checked. Its p99 in the first 10 s was 4.8 to 9.3 s. 0.4.0 was allowed 60 s. The host was busy during 0.3.0's first seed.
+
+| `ordinary` | 0.4.0, all six | 0.3.0 | 0.1.0 |
+|---|--:|--:|--:|
+| `visible_ms`, p50 | 47 to 48 | 46 to 53 | 46 |
+| `saved_ms`, p99 | 8.4 to 9.7 | 8.1 to 18 | 9.6 to 10 |
+| `local_ms`, p99 | 1.0 to 1.6 | 2.5 to 5.2 | 3.4 to 3.6 |
+| `verdict_ms`, p99 | 98 to 102 | 98 to 121 | 256 to 260 |
+| a server's processor time, ms a second; the target is 250 | 730 to 780 | 1,180 to 1,460 | 990 to 1,040 |
+| the largest one's peak memory, MB | **540 to 570** | 470 | 330 to 340 |
+| the copies' cores | **8.0 to 8.5** | 10.2 to 10.6 | 6.5 to 7.0 |
+| the whole run, with import and opening, s | **38 to 43** | 29 to 32 | 27 to 29 |
+
+**0.1.0 is still quicker on selections and pastes,** by 6 to 28 ms. Both older releases take less memory, and less time for a whole run.
+
+| 0.4.0 alone, once at `59dcf5ba` | seed | p50 | p99 | target | longest | a server's MB |
+|---|--:|--:|--:|--:|--:|--:|
+| `rate=10000` | 7301 | 52 | 61 | 55 | 71 | 570 |
+| the same at `9ad3d50a`, which spaces the feed out by the rate, as the release does | 7303 | 51 | 58 | 55 | 71 | 570 |
+| `captions,rollup,updates` | 7301 | 49 | 76 | 50 | 136 | 700 |
+| `--clients 48 real,updates`: a million shapes, beside the two [comparisons](../docs/comparisons.md) | 7302 | 48 | 97 | 50 | 204 | 3,200 |
+
+**Every target is missed.** On ordinary traffic the floor is 44 ms, and the rest is [waits that save packets and fsyncs](what-stands-above-the-wire.md).
+The 96 copies share about 17 cores, so a large edit that takes each 1 ms delays the last by 5.6, and [small edits wait behind it](what-large-edits-still-cost.md).
+
+**Other seeds are worse,** since a seed also draws each habit's form. Single runs of 10 s, at `11df865e`, had a p99 of 218 on `selections,pastes` (seed 2), 332 on `locks,moves,tug` (3), and **1,838** on `selections,pastes,moves` (13).
+At `b9fa5892`, `knots` had 203 (2), and 396 on a busy host (1).
+
+## 0.4.0: a group of yards
+
+`bench/yard.py`: six sites 80 ms apart, each with 30 machines of four cores, hold 20 layouts of a million shapes. 174 more hosts run 5,015 full copies, which make 20,000 ordinary edits a second, with TLS and large packets.
+All are virtual machines on shared hosts, whose speed varies twofold, and whose network is tunnelled through their own cores. **Every layout ended on one digest, with nothing lost. Every p99 misses the target of 50 ms.**
+
+These are single runs of two builds of 0.4.0, on different hosts. The first also had 500 layouts at rest.
+
+| ms | `d41ac073`, 140 s | `3c8b0092`, 120 s |
+|---|--:|--:|
+| a bare round trip inside a site: p50; p99 | 2.2; 16 | 3.2; 29 |
+| 19 layouts of 185 copies and 527 edits a second: `visible_ms` p50 | 57 to 70 | 61 to 92 |
+| their p99 in each 10 s | 62 to 144 | 65 to 200, but up to **1,139** in two of them |
+| the busiest, with 1,500 copies and 10,000 a second: p50 | 148 | **322** |
+| its p99 in the first 10 s; in each later one | **5,600**; 220 to 545 | 696; **713 to 1,868** |
+| `verdict_ms` p99, by layout | 400 to 1,400 | 158 to 797 |
+
+An edit makes two such round trips, or three through relays, so these machines cannot reach 50 ms. The last copy is the one on the worst host: in the second run, edits took 190 to 310 ms to reach that host's own copies, and 30 to 45 on a middling one.
+**The second run was slower but for its start and its verdicts.** Its hosts were noisier. That build also did not space the feed out above 3,500 edits a second, as the first did.
+
+After those 140 s of the first run, 18 machines lost power. Most layouts' slowest edit took 119 to 252 ms, against a target of 200. Four lost most of a site's servers, and had edits of up to **2.6 s**. All were whole after 347 s, against a target of 600.
+In that case a survivor now [saves by proxy](../docs/replication.md#deposits). In the simulator that takes up to 0.7 s, and its copies see the edit after 1.5 s.
+
+### Throughput against machines
+
+Machines of two cores at three sites, with a full-size layout and 12 copies for every nine. One run of 10 s each, of an earlier build of 0.4.0. The range is over layouts. At † one layout's result was not collected.
+
+| machines | edits a second | p50 | p99 | at twice that rate: p99 |
+|--:|--:|--:|--:|--:|
+| 9 | 20,000 | 67 | 169 | 232 |
+| 18 | 40,000 | 67 to 80 | 183 to 195 | 232 † |
+| 36 | 80,000 | 70 to 86 | 130 to 223 | 231 to 692 † |
+| 72 | 160,000 | 69 to 76 † | 86 to 239 | 188 to 488 † |
+
+These are bursts: in that build verdicts fell up to 8 s behind, or 13 at the higher rate. Each server of a layout handles every edit, so more machines do not help one layout, which falls behind at 60,000 a second.

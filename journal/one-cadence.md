@@ -90,8 +90,16 @@ On hosts that held back 15% of their processors, every server took a beat while 
 
 The figures from before are those of the first table, so the first three rows had 96 copies.
 
-**No process has been timed with rounds.** Our only runs had a load average of 400. They ended right, and say nothing of time. Real jitter is greater than the simulator's, so sites may keep in step less well.
-By the rounds of 4 ms on a timer, we expect a third off a server's time, which is not the two thirds of the target. Polls, wake-ups and the packets within a site are as they were.
+**With real processes, rounds take 29% off a server's time, and add to the latency.** `bench/main_job.py --seconds 8 --threads ordinary` ran by turns on an idle machine, with seeds 9911 to 9913. The new build has [paced feeds](feeds-that-listen.md) too, and the two were not timed apart.
+
+| | p50 | p99 | a server, ms/s | its engine waits for a core, ms/s |
+|---|--:|--:|--:|--:|
+| `e278fe5f`; the host was busy during the first | 46.8, 46.2, 46.4 | 55.7, 51.0, 51.4 | 771, 693, 708 | 19, 49, 43 |
+| with rounds | 47.5, 47.3, 47.4 | 52.7, 52.4, 54.0 | 501, 504, 514 | 93, 88, 107 |
+| that, with a packet at 70 µs in place of 25 | 47.1, 47.2, 47.5 | 52.4, 52.5, 54.1 | 483, 499, 523 | 102, 98, 99 |
+
+The simulator had the p99 unchanged, and **it is 1.4 and 2.6 ms worse** on the two quiet seeds, where it should have been no worse. The engine waits twice as long for a core. We guess that all servers and copies of one machine now wake together, which separate machines would not suffer.
+A shorter period is the thing to try. The engine still takes 370 ms a second, the log 50, and the layouts and history 75, so the target of 265 needs a cheaper engine. Polls, wake-ups and the packets within a site are as they were.
 With a server of each site hung, the others all send to all, and a line then carried 2.1 Mbit/s in place of 1.6. With a slow disk at each site the p99 was 54.2. Both are from the second row of the choices.
 
 **A light load gains nothing.** The calm test allows the slowest edit 50 ms at 500 edits a second, which leaves 3.8 ms for all waits. Edits are then 2 ms apart, so a round seldom has two.
