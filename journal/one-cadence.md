@@ -102,6 +102,8 @@ The simulator had the p99 unchanged, and **it is 1.4 and 2.6 ms worse** on the t
 A shorter period is the thing to try. The engine still takes 370 ms a second, the log 50, and the layouts and history 75, so the target of 265 needs a cheaper engine. Polls, wake-ups and the packets within a site are as they were.
 With a server of each site hung, the others all send to all, and a line then carried 2.1 Mbit/s in place of 1.6. With a slow disk at each site the p99 was 54.2. Both are from the second row of the choices.
 
+At six sites and 530 edits a second, against 0.5.0, a server went from 264 to 293 ms a second up to 380 to 417, and the p99 from 56 down to 51. We did not trace that. The likely cause is the beat, which 18 servers on one machine used to have, and no longer get while a third of it is idle.
+
 **A light load gains nothing.** The calm test allows the slowest edit 50 ms at 500 edits a second, which leaves 3.8 ms for all waits. Edits are then 2 ms apart, so a round seldom has two.
 With a period of 2 ms and a patience of 1.6, six sites had 364 fsyncs in place of 493, and the slowest edit at three took 51.7 ms.
 
