@@ -119,6 +119,9 @@ It gives up the 9 ms that one machine gained without the guess. The throttle hea
 **An answer was taken for a flood.** A node refuses a connection that sends more while over two windows wait, and one large edit is more than that. Only a `Sync` was let through behind it. So an answer to a probe ended the connection, again after each reconnection, and the edit was never saved.
 The simulator has no such guard, and the fault checks missed it. A test of queries found it by the 19 MB that it sets up with. What tends the feed may now follow a full window.
 
+**A folder's next run could hide its last saved edit.** A throttled feed can come long after the acknowledgement, so a run that ends then stores the edit only as acknowledged. At a site that lacked it, the next run went on from the stored feed, and looked for its saved edits only if it was sent a snapshot.
+With stalls at random socket calls and fsyncs, `folders::at_a_site_that_is_behind…` failed 29 of 321 runs, and none of 101 before the throttle. The run now looks in both cases.
+
 ## Tabs
 
 A tab declines probes. Its worker answers only between frames, which would look like a queue, and its node already writes to it at most every 3 ms.

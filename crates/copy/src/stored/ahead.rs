@@ -66,7 +66,9 @@ impl LocalCopy {
                 && self.outbox.edits().iter().all(|it| (it.writer, it.seq) != (writer, reached + 1))
         };
         let opening = self.state.stored().filter(|_| reload.source.snapshot.is_some());
-        let saved = opening.map(|it| it.stored.saved_beyond(&reload.vector, self.insisted_on()));
+        // A node that has all of the stored feed can still lack an edit that was acknowledged ahead of that.
+        let doubted = opening.or(self.state.stored().filter(|it| !reload.vector.covers(&it.stored.needs())));
+        let saved = doubted.map(|it| it.stored.saved_beyond(&reload.vector, self.insisted_on()));
         // The journal's edits may be saved too.
         let would_set_aside = self.trial.waived.is_some() && opening.is_some_and(|it| it.beyond() == 0);
         if !would_set_aside && !saved.iter().flatten().any(is_lacking) {
