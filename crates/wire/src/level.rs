@@ -20,7 +20,7 @@ pub struct Level(pub u32);
 
 impl Level {
     /// This release's.
-    pub const NEWEST: Self = Self(8);
+    pub const NEWEST: Self = Self(9);
     /// The first at which the arbiter rejects the second of two checks that replace one.
     pub const SOLE_SUCCESSORS: Self = Self(8);
     /// The first at which a relay is told that its server's time may be behind.
@@ -100,7 +100,7 @@ mod tests {
     #[test]
     fn a_program_speaks_its_own_level_and_the_one_before() {
         let spoken = |own| Vec::from_iter((0..10).filter(|&cluster| Level(own).speaks(Level(cluster))));
-        assert_eq!([7, 8].map(spoken), [vec![6, 7], vec![7, 8]]);
+        assert_eq!([8, 9].map(spoken), [vec![7, 8], vec![8, 9]]);
     }
 
     #[test]
