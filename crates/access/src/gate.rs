@@ -12,7 +12,7 @@ use tokio::sync::watch;
 
 use crate::quota::Quota;
 use crate::users::{Account, Ended, id_text};
-use crate::{Denied, Guarded, NewToken, Pass, Scope, User, Users};
+use crate::{Certainty, Denied, Guarded, NewToken, Pass, Scope, User, Users};
 
 /// The name of whoever holds the cluster's secret.
 pub(crate) const SECRET_NAME: &str = "admin";
@@ -37,6 +37,7 @@ struct Inner {
     guarded: watch::Sender<(u64, Arc<Guarded>)>,
     /// Why the node cannot learn of changes to the directory, if it cannot.
     outage: watch::Sender<Option<String>>,
+    certainty: Certainty,
     quotas: Mutex<HashMap<Author, Arc<Quota>>>,
     told: Mutex<Option<Told>>,
 }
@@ -63,6 +64,7 @@ impl Gate {
             directory: watch::Sender::default(),
             guarded: watch::Sender::new((0, Arc::new(guarded))),
             outage: watch::Sender::default(),
+            certainty: Certainty::default(),
             quotas: Mutex::default(),
             told: Mutex::default(),
         }))
@@ -132,6 +134,23 @@ impl Gate {
     /// Whether tokens work.
     pub fn is_open(&self) -> bool {
         self.0.outage.borrow().is_none()
+    }
+
+    /// Whether it may have missed a removal.
+    pub fn certainty(&self) -> &Certainty {
+        &self.0.certainty
+    }
+
+    /// Waits until it can judge what a caller has shown. One that is out of order refuses a token at once.
+    pub async fn await_for(&self, secret: &str, patience: Duration) -> Result<(), Denied> {
+        if self.0.certainty.is_sure() || Claims::read(secret).is_none() {
+            return Ok(());
+        }
+        let outage = self.0.outage.borrow().clone();
+        match outage {
+            Some(outage) => self.identify(secret).and(Err(Denied::Unavailable(outage))),
+            None => self.0.certainty.await_news(patience).await,
+        }
     }
 
     /// The user that a token, or the cluster's secret, stands for.

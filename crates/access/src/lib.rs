@@ -4,6 +4,7 @@
 //! A node judges a token by its own clock and its own [`Users`], so it needs no other node to do so.
 
 mod bucket;
+mod certainty;
 mod change;
 mod denied;
 mod gate;
@@ -16,6 +17,7 @@ mod sign_outs;
 mod user;
 mod users;
 
+pub use certainty::Certainty;
 pub use change::{Change, Made, NewToken};
 pub use denied::Denied;
 pub use gate::Gate;

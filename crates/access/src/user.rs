@@ -7,7 +7,7 @@ use axum::http::request::Parts;
 use loft_link::Caller;
 use loft_wire::{Author, Claims, Role};
 
-use crate::{Denied, Gate};
+use crate::{Certainty, Denied, Gate};
 
 /// Who is asking. As an extractor it also checks the layout that the path names.
 #[derive(Clone, Debug)]
@@ -101,7 +101,11 @@ impl<S: Sync> FromRequestParts<S> for User {
         let gate: &Gate = parts.extensions.get().expect("a node puts its gate on every request");
         let secret = bearer(&parts.headers)?;
         let layout = parts.uri.path().strip_prefix("/layouts/").and_then(|rest| rest.split('/').next());
-        let admit = if parts.extensions.get::<Diagnosis>().is_some() { Gate::recognise } else { Gate::admit };
+        let is_diagnosis = parts.extensions.get::<Diagnosis>().is_some();
+        if !is_diagnosis {
+            gate.await_for(secret, Certainty::PATIENCE).await?;
+        }
+        let admit = if is_diagnosis { Gate::recognise } else { Gate::admit };
         let user = match parts.extensions.get() {
             Some(AnyLayout) => gate.identify(secret)?,
             None => admit(gate, secret, layout.unwrap_or(gate.layout()))?,

@@ -12,7 +12,7 @@ use axum::http::request::Parts;
 use axum::http::{Method, StatusCode};
 use axum::response::{IntoResponse, Redirect, Response};
 use axum::routing::get;
-use loft_access::{Denied, User, bearer};
+use loft_access::{Certainty, Denied, User, bearer};
 use loft_api::Problem;
 use loft_link::Caller;
 use tower::ServiceExt;
@@ -102,6 +102,7 @@ async fn asset(assets: Router, head: &Parts, path: &str) -> Option<Response> {
 impl Machine {
     /// Whose a token is, even if it has expired. A user whom this machine has yet to hear of is looked up.
     pub(super) async fn recognise(&self, caller: &Caller, secret: &str) -> Result<User, Denied> {
+        self.gate.await_for(secret, Certainty::PATIENCE).await?;
         let user = match self.gate.identify_at_any_date(secret) {
             Err(Denied::Unavailable(_)) if self.confirm().await => self.gate.identify_at_any_date(secret),
             outcome => outcome,

@@ -202,7 +202,7 @@ impl Machine {
     /// Puts the mirror on disk, as it is now or later. If that fails, it leaves none there that has older terms.
     pub(super) async fn store_mirror(&self) -> Result<()> {
         let mut stored_edition = self.stored_edition.clone().lock_owned().await;
-        let edition = self.view().edition;
+        let edition = self.view().terms_edition;
         let (cluster, mirror) = (self.options.cluster.cluster.clone(), self.mirror().clone());
         let path = path(&self.options);
         keeper::on_disk(move || {
@@ -244,18 +244,24 @@ impl Machine {
         let mut mirror = self.mirror();
         let taken = mirror.take(update);
         if taken == Taken::News {
-            match View::new(&self.options.cluster, &mirror, Some(&self.view()), &self.gate) {
-                Ok(view) => _ = self.view.send_replace(Arc::new(view)),
-                Err(error) => {
-                    tracing::error!("the directory is unreadable, so the last one stays: {error:#}")
-                }
-            }
+            self.review(&mirror, self.view().is_briefed);
         }
         self.version.send_replace(mirror.version);
         taken
     }
 
-    fn take_register(&self, register: &Register) {
+    fn review(&self, mirror: &Mirror, is_briefed: bool) {
+        match View::new(&self.options.cluster, mirror, Some(&self.view()), is_briefed, &self.gate) {
+            Ok(view) => _ = self.view.send_replace(Arc::new(view)),
+            Err(error) => tracing::error!("the directory is unreadable, so the last one stays: {error:#}"),
+        }
+    }
+
+    pub(super) fn set_briefed(&self, is_briefed: bool) {
+        self.review(&self.mirror(), is_briefed);
+    }
+
+    pub(super) fn take_register(&self, register: &Register) {
         let known = self.mirror().version;
         if self.take(update_from(register, known)) == Taken::NeedsAll {
             self.take(update_from(register, 0));

@@ -20,6 +20,7 @@ pub async fn list(State(machine): State<Arc<Machine>>, head: Parts) -> Result<Js
     if !complete && head.uri.query() == Some("confirmed") {
         return Err(Problem::unavailable("the directory is out of this machine's reach"));
     }
+    machine.gate.await_for(bearer(&head.headers)?, loft_access::Certainty::PATIENCE).await?;
     let (view, user) = (machine.view(), machine.gate.identify(bearer(&head.headers)?)?);
     // The directory asks so, to be sure that no restart takes the answer back.
     if head.uri.query() == Some("stored") && user.claims.is_none() {

@@ -11,6 +11,7 @@
 //! WebSockets skip the door: the port hands them to the child whose shortcut they show.
 
 mod backups;
+mod briefing;
 mod child;
 mod clearing;
 mod door;
@@ -105,10 +106,11 @@ impl Machine {
     pub fn start(options: MachineOptions, resident: Option<Resident>) -> Result<(Arc<Self>, Router)> {
         let notebook = loft_node::hosting::Notebook::of(&options.dir);
         let (mirror, gate) = (following::read_stored(&options)?, Gate::new(&options.cluster));
-        let view = View::new(&options.cluster, &mirror, None, &gate)?;
+        gate.certainty().doubt();
+        let view = View::new(&options.cluster, &mirror, None, false, &gate)?;
         let machine = Arc::new(Self {
             connector: Connector::new(&ClusterFile { machines: Vec::new(), ..options.cluster.clone() })?,
-            stored_edition: Arc::new(view.edition.into()),
+            stored_edition: Arc::new(view.terms_edition.into()),
             view: watch::Sender::new(view.into()),
             version: watch::Sender::new(mirror.version),
             mirror: Mutex::new(mirror),
@@ -130,6 +132,7 @@ impl Machine {
             resident,
         });
         following::start(&machine);
+        tokio::spawn(briefing::keep_vouching(machine.clone()));
         tokio::spawn(keeper::keep_all(machine.clone()));
         tokio::spawn(memory::keep_within_bounds(machine.clone()));
         tokio::spawn(reporting::keep_reporting(machine.clone()));

@@ -15,10 +15,14 @@ pub struct View {
     pub has_records: bool,
     pub terms: Arc<Terms>,
     /// It rises whenever the terms change.
+    pub terms_edition: u64,
+    /// Whether the machine has [heard](crate::briefing) of all that it missed.
+    pub is_briefed: bool,
+    /// It rises whenever either changes.
     pub edition: u64,
 }
 
-/// All that children are told.
+/// What children are told of the directory.
 #[derive(PartialEq)]
 pub struct Terms {
     /// The register's entries.
@@ -31,7 +35,13 @@ pub struct Terms {
 
 impl View {
     /// Also teaches the gate.
-    pub fn new(cluster: &ClusterFile, mirror: &Mirror, before: Option<&View>, gate: &Gate) -> Result<Self> {
+    pub fn new(
+        cluster: &ClusterFile,
+        mirror: &Mirror,
+        before: Option<&View>,
+        is_briefed: bool,
+        gate: &Gate,
+    ) -> Result<Self> {
         let roster = mirror.entries.get(FIRST_ROSTER).map(|it| serde_json::from_str(it)).transpose()?;
         let roster = roster.map_or_else(|| cluster.roster(), |it| cluster.following(&it).roster());
         let directory = Directory::read(&cluster.layout, cluster.readdressed(roster), mirror.iter())?;
@@ -41,16 +51,24 @@ impl View {
             users: users.map(|(key, value)| (key.clone(), value.clone())).collect(),
             layouts: directory.layouts.keys().map(|id| (id.clone(), guarded(&directory, id))).collect(),
         };
-        let edition = before.map_or(1, |it| it.edition + u64::from(*it.terms != terms));
+        let is_new = before.is_none_or(|it| *it.terms != terms);
+        let terms_edition = before.map_or(0, |it| it.terms_edition) + u64::from(is_new);
+        let edition = before.map_or(1, |it| it.edition + u64::from(is_new || it.is_briefed != is_briefed));
         gate.learn(edition, loft_access::Users::read(mirror.iter())?);
         let has_records =
             mirror.entries.keys().any(|key| Directory::AREAS.iter().any(|it| key.starts_with(it)));
-        Ok(Self { directory, has_records, terms: Arc::new(terms), edition })
+        Ok(Self { directory, has_records, terms: Arc::new(terms), terms_edition, is_briefed, edition })
     }
 
     /// What to tell a layout's child.
     pub fn brief(&self, id: &str) -> Option<String> {
         let layout = self.terms.layouts.get(id)?.clone();
-        Some(loft_node::hosting::brief_line(self.edition, self.terms.level, layout, &self.terms.users))
+        Some(loft_node::hosting::brief_line(
+            self.edition,
+            self.is_briefed,
+            self.terms.level,
+            layout,
+            &self.terms.users,
+        ))
     }
 }

@@ -32,6 +32,7 @@ pub enum Told {
 #[derive(Serialize, Deserialize)]
 struct Brief<'a> {
     edition: u64,
+    is_briefed: bool,
     level: Option<Level>,
     layout: Guarded,
     users: Cow<'a, BTreeMap<String, String>>,
@@ -40,26 +41,35 @@ struct Brief<'a> {
 /// The line that gives a child one edition of its layout's terms.
 pub fn brief_line(
     edition: u64,
+    is_briefed: bool,
     level: Option<Level>,
     layout: Guarded,
     users: &BTreeMap<String, String>,
 ) -> String {
-    serde_json::to_string(&Brief { edition, level, layout, users: Cow::Borrowed(users) })
+    serde_json::to_string(&Brief { edition, is_briefed, level, layout, users: Cow::Borrowed(users) })
         .expect("it is plain data")
         + "\n"
 }
 
 /// In a child: keeps the gate up with the briefs, and gives the last one's edition. It returns once it has the first.
 /// The process ends with its parent.
-pub fn follow(gate: Gate, first_level: watch::Sender<Option<Level>>) -> Result<watch::Receiver<u64>> {
+pub fn follow(
+    gate: Gate,
+    first_level: watch::Sender<Option<Level>>,
+    is_machine_briefed: watch::Sender<Option<bool>>,
+) -> Result<watch::Receiver<u64>> {
     let take_next = move || {
         let line = std::io::stdin().lines().next().context("the machine has ended")??;
-        let Brief { edition, level, layout, users } = serde_json::from_str(&line)?;
+        let Brief { edition, is_briefed, level, layout, users } = serde_json::from_str(&line)?;
         first_level.send_replace(level);
         // The first layout's servers have all this at first hand.
         if layout.scope != Scope::First {
             gate.learn(edition, Users::read(users.iter().map(|(key, value)| (&key[..], value.as_bytes())))?);
             gate.guard(edition, layout);
+            is_machine_briefed.send_replace(Some(is_briefed));
+            if !is_briefed {
+                gate.certainty().doubt();
+            }
         }
         anyhow::Ok(edition)
     };

@@ -167,6 +167,7 @@ impl Presence {
     ) -> Result<(Connection, Pass)> {
         let Node { cluster, gate, me, .. } = &*self.node;
         let hello = Hello::decode(next(source, HELLO_TIMEOUT).await?.to_text()?).map_err(Error::msg)?;
+        crate::access::await_for_hello(gate, &hello.secret).await?;
         let pass = gate.connect(caller, &hello.secret, layout)?;
         let connection = match hello.guest {
             Guest::Server(name) => {

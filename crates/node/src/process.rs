@@ -92,6 +92,8 @@ pub(crate) struct Node {
     pub run: u32,
     ending: watch::Sender<Option<Ending>>,
     pub gate: Gate,
+    /// If its users come from its machine: whether that has heard of all that it missed.
+    pub is_machine_briefed: watch::Receiver<Option<bool>>,
     pub origins: Vec<Url>,
     /// Reaches other nodes, as this node.
     pub connector: Connector,
@@ -184,9 +186,11 @@ pub async fn serve(
     let _file_too_large = signal(SignalKind::from_raw(libc::SIGXFSZ))?;
     let max_connections = max_connections()?;
     let gate = Gate::new(&cluster);
+    gate.certainty().doubt();
     let (tell_level, first_level) = watch::channel(None);
+    let (tell_briefed, is_machine_briefed) = watch::channel(None);
     let behind = behind
-        .map(|socket| brief::follow(gate.clone(), tell_level).map(|heard| (socket, heard)))
+        .map(|socket| brief::follow(gate.clone(), tell_level, tell_briefed).map(|heard| (socket, heard)))
         .transpose()?;
 
     if behind.is_some() {
@@ -231,6 +235,7 @@ pub async fn serve(
 
     let node = Arc::new(Node {
         gate,
+        is_machine_briefed,
         origins,
         connector,
         certificate_expires_s,

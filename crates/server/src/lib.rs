@@ -94,7 +94,7 @@ pub use recovery::{StartError, start};
 pub use register::{Change, Register, RegisterError, Stored, Write};
 pub use safe::Unseen;
 pub use seed::Seed;
-pub use server::{Bookmark, MAX_REPLAYED_US, Server};
+pub use server::{BRIEFING_US, Bookmark, LAPSE_US, Lapse, MAX_REPLAYED_US, Server};
 pub use status::{Role, Status};
 pub use stragglers::Stragglers;
 pub use workers::{Done, Interim, Job, Lane, Stacks, Worker, is_volume};

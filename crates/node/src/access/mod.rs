@@ -12,14 +12,15 @@ mod sign_in;
 mod spreading;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::middleware::from_fn;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
-use loft_access::{AnyLayout, Denied, Scope, User, Users};
-use loft_server::{Register, Server};
+use loft_access::{AnyLayout, Denied, Gate, Scope, User, Users};
+use loft_server::{LAPSE_US, Lapse, Register, Server};
 use loft_wire::{Claims, Level};
 use serde_json::{Value, json};
 
@@ -87,10 +88,29 @@ async fn follow(node: Arc<Node>) {
 pub fn heed(node: &Node, server: &Server) {
     let gate = &node.gate;
     gate.set_date(server.date_us(), server.date_doubt_us());
-    if let Some(register) = server.register().filter(|_| !gate.is_open() && server.deafness().is_none()) {
+    // A later layout's rulings say nothing of users. After a pause, their round trip gives its machine the time to speak.
+    let has_users = node.is_machine_briefed.borrow().is_none();
+    let is_briefed = server.lapse().is_none_or(|lapse| lapse == Lapse::Start && !has_users);
+    let opens = !gate.is_open() && server.deafness().is_none() || is_briefed && !gate.certainty().is_sure();
+    if let Some(register) = server.register().filter(|_| opens) {
+        node.register.show(register);
         teach(node, register);
     }
+    vouch(node, is_briefed);
     gate.set_outage(server.deafness());
+}
+
+/// Says whether the node has heard of all that it missed. Its machine must have too.
+pub fn vouch(node: &Node, is_briefed: bool) {
+    match is_briefed && *node.is_machine_briefed.borrow() != Some(false) {
+        true => node.gate.certainty().vouch(Duration::from_micros(LAPSE_US)),
+        false => node.gate.certainty().doubt(),
+    }
+}
+
+/// Checks that the gate can judge a hello. It hardly waits, since a caller has other nodes to dial.
+pub async fn await_for_hello(gate: &Gate, secret: &str) -> Result<(), Denied> {
+    gate.await_for(secret, Duration::from_millis(500)).await
 }
 
 /// What the editor needs to start: where it can connect, and as whom.

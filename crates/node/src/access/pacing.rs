@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use anyhow::Result;
 use axum::extract::ws::WebSocket;
 use futures_util::stream::SplitStream;
-use loft_access::{Denied, Pass};
+use loft_access::{Certainty, Denied, Pass};
 use loft_server::CopyId;
 use loft_wire::{MAX_FRAME_BYTES, ToServer, WINDOW_BYTES, uncounted_bytes};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
@@ -113,6 +113,10 @@ async fn pass_one(
         node.send(Input::FromCopy(copy, message, share));
         return Ok(());
     };
+    if !pass.user.has_secret() && !node.gate.certainty().is_sure() {
+        node.gate.certainty().await_news(Certainty::PATIENCE).await?;
+        node.gate.confirm(&pass.user)?.require_for_edit(|| only_comment(&edits))?;
+    }
     pass.user.require_for_edit(|| only_comment(&edits))?;
     node.hoards.check(&pass.user, &edits)?;
     let mut rest = edits.into_iter();

@@ -19,7 +19,8 @@ mod uplink;
 use std::sync::Arc;
 
 use anyhow::Result;
-use axum::Router;
+use axum::{Extension, Router};
+use loft_access::Diagnosis;
 use tokio::sync::watch;
 
 pub use self::deposits::pass_depositor;
@@ -43,7 +44,10 @@ pub fn start(node: &Arc<Node>, inputs: Inputs) -> Result<Router> {
     tokio::spawn(crate::listing::follow_register(node.clone()));
     let presence = presence::start(node)?;
     presence.follow(upstream.clone());
-    let router = http::common_routes(node, &presence).merge(forward::router(node, upstream));
+    // With no server it still tells a page where else to go.
+    let router = http::common_routes(node, &presence)
+        .layer(Extension(Diagnosis))
+        .merge(forward::router(node, upstream));
     let (router, node) = (access::guard(node, router), node.clone());
     Ok(access::only_for_own_pages(router, node.origins.clone(), move |is_origin| {
         node.listing().addresses().any(is_origin)

@@ -6,7 +6,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use futures_util::{Sink, Stream, StreamExt, TryStreamExt};
 use loft_presence::{BEAT_INTERVAL, SEND_INTERVAL, SILENCE_TIMEOUT};
@@ -23,7 +23,7 @@ use crate::process::Node;
 use crate::socket;
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
-const DATE_INTERVAL: Duration = Duration::from_secs(2);
+const DATE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Sends what `say` has, and gives `hear` what the other end sends, until the connection fails.
 pub async fn exchange<M: From<Bytes>, Out: Serialize, In: DeserializeOwned>(
@@ -88,16 +88,22 @@ pub async fn visit<Out: Serialize, In: DeserializeOwned>(
 /// Keeps the relay's register and date up with its server's, for ever.
 pub async fn mirror_register(node: Arc<Node>, mut upstream: Upstream) {
     loop {
+        let mut is_first = true;
         let hear = |(date_us, doubt_us, register): (u64, u64, Option<Arc<Register>>)| {
+            ensure!(std::mem::take(&mut is_first) || node.gate.certainty().is_sure(), "its word may be old");
             node.gate.set_date(date_us, doubt_us);
-            register.inspect(|register| node.register.show(register));
+            if let Some(register) = register {
+                node.register.show(&register);
+                crate::access::teach(&node, &register);
+            }
+            crate::access::vouch(&node, true);
             Ok(())
         };
         visit(&node, &mut upstream, Service::Register, || Ok(None::<()>), hear).await;
     }
 }
 
-/// Sends a relay the register, and again whenever it has changed, and the date every few seconds.
+/// Sends a relay the register, and again whenever it has changed, and the date twice a second. It says nothing while its own gate is in doubt.
 pub async fn serve_register<M: From<Bytes>>(
     node: &Node,
     sink: impl Sink<M, Error: std::error::Error + Send + Sync + 'static> + Unpin,
@@ -105,7 +111,8 @@ pub async fn serve_register<M: From<Bytes>>(
 ) -> Result<Infallible> {
     let (mut sent, mut date_due) = (None, Instant::now());
     let say = || {
-        let Ok(register) = node.register.read() else { return Ok(None) };
+        let register = node.gate.certainty().is_sure().then(|| node.register.read());
+        let Some(Ok(register)) = register else { return Ok(None) };
         let is_new = sent.replace(register.version()) != Some(register.version());
         Ok((is_new || Instant::now() >= date_due).then(|| {
             date_due = Instant::now() + DATE_INTERVAL;

@@ -85,3 +85,49 @@ fn a_site_that_is_cut_off_is_told_that_there_is_no_arbiter() {
     let id = cluster.ask(0, create(&"x".repeat(257), "1"));
     assert_eq!(cluster.outcome(id), Err(RegisterError::TooLarge));
 }
+
+#[test]
+fn a_site_that_starts_is_briefed_only_once_it_has_the_rulings_that_it_missed() {
+    let mut cluster = Cluster::new(3, 3);
+    (6..9).for_each(|at| cluster.crash(at));
+    cluster.run(3 * SECOND);
+    let id = cluster.ask(0, create("a/x", "1"));
+    assert_eq!(cluster.outcome(id), Ok(1));
+    (6..9).for_each(|at| cluster.start(at));
+    cluster.isolate(&[6, 7, 8]);
+    cluster.run(3 * SECOND);
+    assert!((6..9).all(|at| cluster.server(at).lapse().is_some()));
+    cluster.cut.clear();
+    cluster.until("site c is briefed", |it| {
+        let briefed = Vec::from_iter((6..9).map(|at| it.server(at)).filter(|it| it.lapse().is_none()));
+        assert!(briefed.iter().all(|it| it.register().unwrap().get("a/x").is_some()));
+        briefed.len() == 3
+    });
+}
+
+#[test]
+fn a_server_that_has_stood_still_asks_again() {
+    let mut cluster = Cluster::new(3, 3);
+    cluster.until("it is briefed", |it| it.server(8).lapse().is_none());
+    cluster.pause(8, 2 * SECOND, false);
+    assert_eq!(cluster.server(8).lapse(), None);
+    cluster.pause(8, 3 * SECOND, false);
+    assert_eq!(cluster.server(8).lapse(), Some(loft_server::Lapse::Pause));
+    cluster.run(SECOND / 2);
+    assert_eq!(cluster.server(8).lapse(), None);
+}
+
+#[test]
+fn a_briefing_ends_though_sites_are_silent() {
+    for (silent, wait_us) in [(&[0, 1, 2][..], SECOND), (&[0, 1, 2, 3, 4, 5], loft_server::BRIEFING_US)] {
+        let mut cluster = Cluster::new(3, 3);
+        cluster.isolate(silent);
+        cluster.crash(8);
+        cluster.start(8);
+        cluster.until("it has caught up", |it| it.server(8).register().is_some());
+        cluster.run(wait_us - SECOND / 10);
+        assert!(cluster.server(8).lapse().is_some());
+        cluster.run(SECOND / 2);
+        assert_eq!(cluster.server(8).lapse(), None);
+    }
+}

@@ -6,6 +6,7 @@ use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 use serde_json::json;
 
 use super::{api, assert_refused, command, listed, restart, run};
+use crate::door::http;
 use crate::harness::{Api, Cluster, Copy, eventually, signal};
 
 fn status(api: &Api) -> u16 {
@@ -84,6 +85,52 @@ fn a_machine_that_cannot_store_a_removal_does_not_go_back_on_it_at_a_restart() {
     cluster.kill(&hull[0]);
     restart(&mut cluster, &hull[0]);
     assert_eq!(ann.text("placement", None).0, 503);
+}
+
+/// The first answer of each node that says whether a token works.
+fn first_verdicts(apis: &[Api], resume: impl FnOnce()) -> Vec<u16> {
+    let verdict = |api: &Api| {
+        let mut answer = String::new();
+        let path = format!("/layouts/{}/digest", api.file.layout);
+        eventually("the node has judged", || {
+            if std::net::TcpStream::connect(&api.address).is_ok() {
+                answer = http(&api.address, &path, &[&format!("Authorization: Bearer {}", api.file.secret)]);
+            }
+            answer.starts_with("HTTP/1.1 200") || answer.starts_with("HTTP/1.1 401")
+        });
+        answer[9..12].parse().unwrap()
+    };
+    std::thread::scope(|scope| {
+        let calls = Vec::from_iter(apis.iter().map(|api| scope.spawn(move || verdict(api))));
+        resume();
+        calls.into_iter().map(|it| it.join().unwrap()).collect()
+    })
+}
+
+#[test]
+fn a_site_that_was_down_or_stood_still_during_a_removal_never_takes_the_token() {
+    let mut cluster = Cluster::start(&["--servers", "1", "--wan-ms", "300"]);
+    run(&cluster.path(), "layout create hull");
+    for (user, is_killed) in [("ann", true), ("bob", false)] {
+        run(&cluster.path(), &format!("user add {user} --role editor"));
+        run(&cluster.path(), &format!("user role {user} editor --layout hull"));
+        run(&cluster.path(), &format!("token create {user} --out {user}.json"));
+        let file = cluster.dir().join(format!("{user}.json"));
+        let apis = ["main", "hull"].map(|layout| api(&cluster, "c-1", &file, layout));
+        apis.iter().for_each(|it| eventually("the user is let in", || status(it) == 200));
+        if is_killed {
+            cluster.kill("c-1")
+        } else {
+            signal(cluster.pid("c-1"), Signal::STOP)
+        }
+        eventually("the user is removed", || {
+            _ = command(&cluster.path(), &format!("user remove {user}")).output();
+            status(&api(&cluster, "a-1", &file, "main")) == 401
+        });
+        let resume =
+            || if is_killed { cluster.restart("c-1") } else { signal(cluster.pid("c-1"), Signal::CONT) };
+        assert_eq!(first_verdicts(&apis, resume), [401; 2], "{user}");
+    }
 }
 
 fn open_in(cluster: &Cluster, folder: &str) -> Copy {
