@@ -1,6 +1,7 @@
 //! Putting each cell of a page in its place, after its parent and the cells that it connects.
 //!
 //! A cell that is damaged, is inside one that is, or depends on itself has no place, and is reported.
+//! So is one that is hidden, though an edge that shows is still routed to it.
 
 use rustc_hash::FxHashMap;
 
@@ -73,7 +74,23 @@ pub fn place(page: &Page, reach: f64, report: &mut Report) -> Vec<Placed> {
             }
         }
     }
-    placed
+    without_hidden(placed, page, report)
+}
+
+/// A layout shows everything to everybody.
+fn without_hidden(all: Vec<Placed>, page: &Page, report: &mut Report) -> Vec<Placed> {
+    let (mut shown, mut moved_to) = (Vec::new(), Vec::<Option<usize>>::new());
+    for it in all {
+        let (cell, parent) = (&page.cells[it.cell], it.parent.map(|at| moved_to[at]));
+        if cell.hidden {
+            report.note("hidden layers and elements, which are left out", name(page, cell));
+        }
+        let shows = !cell.hidden && parent != Some(None);
+        let terminals = it.terminals.map(|end| moved_to[end?]);
+        moved_to.push(shows.then_some(shown.len()));
+        shown.extend(shows.then_some(Placed { parent: parent.flatten(), terminals, ..it }));
+    }
+    shown
 }
 
 fn within((place, origin): (Place, Point), reach: f64, cell: &Cell) -> Result<(Place, Point), &'static str> {

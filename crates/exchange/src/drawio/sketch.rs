@@ -121,8 +121,8 @@ impl Sketcher<'_> {
                     rest.len().saturating_mul(size_bytes(first) + COPY_BYTES * first.values.len()),
                 )?;
             }
-            if cell.hidden || cell.collapsed {
-                self.report.note("hidden or folded elements, which now show", name(&page, cell));
+            if cell.collapsed {
+                self.report.note("folded elements, which now show", name(&page, cell));
             }
             ranges.push(first..pieces.len());
         }

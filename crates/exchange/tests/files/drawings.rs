@@ -62,7 +62,7 @@ fn labels_are_text_and_data_becomes_attributes() {
     let html = "&lt;b&gt;Sea&amp;nbsp;chest&lt;/b&gt;&lt;br&gt;a &amp;lt; b&lt;style&gt;p{}&lt;/style&gt;&lt;div&gt;&amp;eacute;&lt;/div&gt;";
     let inner = vertex("", [0, 0, 9, 9], r#"parent="L" style="html=1""#);
     let (layout, report) = draw(&[
-        r#"<mxCell id="L" value="bilge" parent="0" visible="0"/>"#.into(),
+        r#"<mxCell id="L" value="bilge" parent="0"/>"#.into(),
         vertex(
             "A",
             [0, 0, 9, 9],
@@ -80,10 +80,22 @@ fn labels_are_text_and_data_becomes_attributes() {
         ["label", "tag", "part", "system"].map(|it| text(&layout, &format!("C.{it}"))),
         ["T1 5% %no%", "T1", "K-1", "bilge"]
     );
-    assert!(
-        note(&report, "data that").ends_with("x of C") && note(&report, "hidden").contains("L in"),
-        "{report:?}"
-    );
+    assert!(note(&report, "data that").ends_with("x of C"), "{report:?}");
+}
+
+#[test]
+fn what_is_hidden_is_left_out_and_named() {
+    let (layout, report) = draw(&[
+        r#"<mxCell id="L" value="prices" parent="0" visible="0"/>"#.into(),
+        vertex("Group", [100, 0, 50, 50], r#"parent="L" style="group""#),
+        vertex("Price", [0, 0, 10, 10], r#"parent="Group""#),
+        vertex("Alone", [0, 100, 10, 10], r#"visible="0""#),
+        vertex("Pump", [0, 0, 10, 10], ""),
+        r#"<mxCell id="P" edge="1" source="Pump" target="Price"><mxGeometry as="geometry"/></mxCell>"#.into(),
+    ]);
+    assert_eq!(layout.shapes().count(), 2);
+    assert_eq!(numbers(&layout, "P", ["x1", "x2"]), [10.0, 100.0]);
+    assert!(["L in", "Alone in"].iter().all(|it| note(&report, "hidden").contains(it)), "{report:?}");
 }
 
 #[test]
