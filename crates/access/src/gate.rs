@@ -250,13 +250,13 @@ impl Gate {
         Ok(())
     }
 
-    /// Waits until an admitted user's token expires or is revoked, or the user's role falls.
+    /// Waits until an admitted user's token expires or is revoked, or the user's role changes.
     pub async fn ended(&self, user: &User) -> Denied {
         let (mut directory, mut outage) = (self.0.directory.subscribe(), self.0.outage.subscribe());
         let mut guarded = self.0.guarded.subscribe();
         loop {
             match self.confirm(user) {
-                Ok(now) if now.role >= user.role && now.copy_role() >= user.copy_role() => {}
+                Ok(now) if now.role == user.role && now.copy_role() >= user.copy_role() => {}
                 Ok(now) => {
                     return Denied::Unavailable(format!("{} now has the {} role", now.name, now.copy_role()));
                 }

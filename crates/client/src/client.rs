@@ -32,6 +32,7 @@ use crate::held::HeldCopies;
 use crate::journal::Journal;
 use crate::memos::Memos;
 use crate::nodes::Nodes;
+use crate::role::RoleNote;
 use crate::socket::Socket;
 use crate::stored::Stored;
 use crate::upgrade::Upgrade;
@@ -129,6 +130,7 @@ pub struct Client {
     opened_apart: Option<SystemTime>,
     saved_before_opening: Vec<Event>,
     held: Option<HeldCopies>,
+    role: Option<RoleNote>,
 }
 
 impl Client {
@@ -198,6 +200,7 @@ impl Client {
         };
         let epoch = Instant::now();
         let mut copy = copy.context("the client folder holds an unreadable edit")?;
+        let role = options.dir.as_ref().map(|dir| RoleNote::recall(dir, &cluster.secret, &mut copy));
         let nodes = Nodes::new(nodes, cluster.version());
         copy.name_nodes(nodes.names());
         let mut client = Client {
@@ -219,6 +222,7 @@ impl Client {
             opened_apart: None,
             saved_before_opening: Vec::new(),
             held,
+            role,
         };
         client.wait_until_ready(site, options.open_timeout).await?;
         if let Some((dir, memos)) = options.dir.as_ref().zip(client.memos.as_mut()) {
@@ -473,6 +477,7 @@ impl Client {
             }
         };
         self.given.hear(&event);
+        self.role.iter_mut().for_each(|role| role.follow(&self.copy));
         if let Event::Connected { server } = event {
             self.in_use = server;
         }
@@ -628,6 +633,9 @@ impl Client {
                     tracing::warn!("no server is in reach, so the layout is opened from the client folder");
                     self.opened_apart = Some(SystemTime::UNIX_EPOCH + Duration::from_micros(stored_us));
                 }
+                Event::SetAside { edits } if self.copy.is_viewer() => tracing::warn!(
+                    "{edits} unsaved edits need the editor role. They are kept, out of sight, and are sent once you have that."
+                ),
                 Event::SetAside { edits } => tracing::warn!("{}", loft_copy::set_aside_message(edits)),
                 Event::Disconnected { server, cause, permanent } => {
                     let Node { name, address, .. } = self.node(server);

@@ -29,6 +29,7 @@ mod mentions;
 mod names;
 mod nodes;
 mod presence;
+mod role;
 mod socket;
 mod stored;
 mod upgrade;

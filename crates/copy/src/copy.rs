@@ -77,6 +77,7 @@ pub struct LocalCopy {
     /// The highest that a node has said the cluster is at.
     pub(crate) level: loft_wire::Level,
     pub(crate) permit: Option<loft_wire::Permit>,
+    pub(crate) is_viewer: bool,
     /// The [losses](loft_layout::FreezeView::losses) of its user's freezes, as it last looked.
     pub(crate) freeze_losses: BTreeMap<Priority, usize>,
     /// From when the whole digest is to be checked.
@@ -134,6 +135,7 @@ impl LocalCopy {
             parting: Parting::No,
             trial: Trial::default(),
             permit: None,
+            is_viewer: false,
             freeze_losses: BTreeMap::new(),
             unconfirmed: BTreeMap::new(),
             dialer: Dialer::new(config.servers, config.relays, config.far, &mut random),

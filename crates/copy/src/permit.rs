@@ -6,7 +6,7 @@
 use std::borrow::Cow;
 
 use loft_layout::{Priority, Reason, Refusal, Request, commenter};
-use loft_wire::Permit;
+use loft_wire::{Last, Permit};
 
 use crate::connection::Failure;
 use crate::state::Staleness;
@@ -25,6 +25,26 @@ impl LocalCopy {
     /// The last that a node has given it.
     pub fn permit(&self) -> Option<&Permit> {
         self.permit.as_ref()
+    }
+
+    /// Whether the user was last known to be only a viewer of this layout. A token has the highest role on any.
+    pub fn is_viewer(&self) -> bool {
+        self.is_viewer
+    }
+
+    /// Takes that from a node, or from a driver that remembers it.
+    pub fn set_viewer(&mut self, is_viewer: bool) {
+        if std::mem::replace(&mut self.is_viewer, is_viewer) && !is_viewer && self.edits_aside() > 0 {
+            self.syncs.request(0);
+        }
+    }
+
+    /// Whether a viewer's copy is about to open with unsaved edits that only an editor may send. They wait for that role.
+    pub(crate) fn has_restored_an_editors(&self, saved: &[(loft_layout::Writer, Last)]) -> bool {
+        let mut unsaved = self.outbox.edits().iter().filter(|edit| {
+            !saved.iter().any(|(writer, last)| *writer == edit.writer && edit.seq <= last.seq)
+        });
+        self.is_viewer && !self.state.is_open() && unsaved.any(|edit| !edit.decode().only_comments())
     }
 
     pub(crate) fn hear_permit(&mut self, permit: Permit) {

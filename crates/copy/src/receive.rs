@@ -88,6 +88,7 @@ impl LocalCopy {
                     | ToCopy::Level(_)
                     | ToCopy::Permit(_)
                     | ToCopy::KeepNothing
+                    | ToCopy::Viewing(_)
             )
         {
             return Err("the server sent a message out of order".into());
@@ -104,6 +105,7 @@ impl LocalCopy {
             (ToCopy::Forbidden { writer, time_us, cause }, _) => {
                 self.hear_forbidden(loft_layout::Priority::new(time_us, writer, 0), cause)?
             }
+            (ToCopy::Viewing(is_viewer), _) => self.set_viewer(is_viewer),
             (ToCopy::KeepNothing, _) => self.forbid_keeping(),
             (ToCopy::Unused, _) => {}
             (ToCopy::Nodes(nodes), _) => self.events.push_back(Event::Nodes(nodes)),
@@ -188,8 +190,10 @@ impl LocalCopy {
                 return Err(self.state.become_stale(Staleness::Unmended));
             }
             ToCopy::Synced { id: PARTING_SYNC, .. } => {}
-            ToCopy::Synced { .. } if !self.outbox.aside().is_empty() => self.ask_about_aside(),
-            ToCopy::Has(has_all) if !self.outbox.aside().is_empty() => {
+            ToCopy::Synced { .. } if !self.outbox.aside().is_empty() && !self.is_viewer => {
+                self.ask_about_aside()
+            }
+            ToCopy::Has(has_all) if !self.outbox.aside().is_empty() && !self.is_viewer => {
                 return Err(self.take_up_aside(has_all));
             }
             ToCopy::Has(has_all) => self.hear_of_held(has_all),
@@ -319,10 +323,12 @@ impl LocalCopy {
             return Err(self.state.become_stale(Staleness::OldSnapshot));
         }
         reload.iter().try_for_each(|it| self.open_ahead_of(now_us, it))?;
+        let writers = self.connection().own.writers.clone();
         if let Some(needs) = self.trial.waived.take() {
             self.set_aside(needs);
+        } else if self.has_restored_an_editors(&writers) {
+            self.set_aside(self.needs.clone());
         }
-        let writers = self.connection().own.writers.clone();
         reload.iter().try_for_each(|it| self.check_deposits_in(&it.layout, &writers))?;
         reload.iter().filter(|it| it.source.snapshot.is_some()).for_each(|it| self.hold_stored(&it.vector));
         reload.iter_mut().for_each(|reload| self.keep_loaded(now_us, reload));

@@ -17,7 +17,8 @@ impl LocalCopy {
         if !self.state.is_open() {
             return refuse(Reason::Unknown, "the layout is not open yet".into());
         }
-        if Claims::read(&self.config.secret).is_some_and(|(claims, _)| claims.role == Role::Viewer)
+        let is_viewers = |(claims, _): (Claims, _)| claims.role == Role::Viewer;
+        if (self.is_viewer || Claims::read(&self.config.secret).is_some_and(is_viewers))
             && !request.only_comments()
         {
             return refuse(Reason::ReadOnly, "you can only view this layout".into());

@@ -40,6 +40,7 @@ impl LocalCopy {
                 (_, ToCopy::Level(level)) => self.hear_level(level),
                 (_, ToCopy::Permit(permit)) => self.hear_permit(permit),
                 (_, ToCopy::Nodes(nodes)) => self.events.push_back(Event::Nodes(nodes)),
+                (_, ToCopy::Viewing(is_viewer)) => self.set_viewer(is_viewer),
                 (_, ToCopy::KeepNothing) => self.forbid_keeping(),
                 // The inbox is followed on the first, which is asked for every sync again.
                 (_, ToCopy::Inbox { .. }) => {}

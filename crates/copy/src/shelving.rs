@@ -50,7 +50,7 @@ impl LocalCopy {
             return;
         }
         self.shelve_handed_back(now_us);
-        if self.edits_aside() > 0 && self.shelving.aside.is_none() {
+        if self.edits_aside() > 0 && !self.is_viewer && self.shelving.aside.is_none() {
             let edits = Vec::from_iter(self.aside());
             let name = self.shelving.aside.insert(name_for(SET_ASIDE_PREFIX, edits[0].writer)).clone();
             let branch = Some(Branch::of(&self.layout, &name)).filter(|it| it.ending().is_none());

@@ -56,6 +56,10 @@ impl Level {
     pub const MERGED_DEPOSITS: Self = Self(8);
     /// The first at which a copy answers probes. That goes by its program, since it concerns only its connection.
     pub const PROBES: Self = Self(8);
+    /// The first at which a sign-in that came with no refresh token has a grant.
+    pub const GRANTS_FOR_ALL: Self = Self(9);
+    /// The first at which a copy is told whether its user only views. Like probes, that goes by its program.
+    pub const VIEWING: Self = Self(9);
     /// The first at which a cut keeps what its edits replaced, however many they are. Stored cuts can be older.
     pub const WHOLE_CUTS: Self = Self(7);
 

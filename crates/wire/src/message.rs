@@ -292,6 +292,8 @@ pub enum ToCopy {
         /// How many sendings of the feed that makes in this nap.
         sendings: u64,
     },
+    /// Whether the user is only a viewer of this layout. It comes before the welcome, and before a demotion ends the connection.
+    Viewing(bool),
 }
 
 /// One step of the feed.

@@ -561,7 +561,9 @@ impl Session {
             }
             Event::Disconnected { server, cause, permanent: true } if self.refusal != cause => {
                 eprintln!("loft: {} refused this client: {cause}", self.client.node(server).name);
-                let kind = if cause == loft_wire::revocation::ARCHIVED { "not_saving" } else { "signed_out" };
+                let is_signed_in =
+                    cause == loft_wire::revocation::ARCHIVED || cause.ends_with("has the viewer role");
+                let kind = if is_signed_in { "not_saving" } else { "signed_out" };
                 let path = rescue::if_refused_by_another(&self.client, &cause);
                 self.answers
                     .print(event::plain(kind, None).field("message", &cause).optional("path", path))?;

@@ -228,6 +228,7 @@ impl Copy {
             | ToCopy::Nodes(_)
             | ToCopy::Level(_)
             | ToCopy::KeepNothing
+            | ToCopy::Viewing(_)
             | ToCopy::Permit(_)
             | ToCopy::Forbidden { .. }) => {
                 panic!("a copy was sent {message:?}")

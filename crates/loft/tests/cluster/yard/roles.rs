@@ -71,6 +71,46 @@ fn a_role_is_for_one_layout_and_without_one_a_layout_looks_like_none_at_all() {
 }
 
 #[test]
+fn a_client_goes_by_the_role_on_its_own_layout_and_keeps_an_editors_edits_for_that_role() {
+    let mut cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    cluster.copy("a").save_box("A", 0);
+    let (file, [vic, folder]) = (&cluster.path(), ["vic.json", "folder"].map(|it| cluster.dir().join(it)));
+    for command in [
+        "layout create hull",
+        "user add vic --role viewer",
+        "user role vic editor --layout hull",
+        "token create vic --out vic.json",
+    ] {
+        run(file, command);
+    }
+    let options = ["--dir", folder.to_str().unwrap(), "--linger-ms", "0"];
+    let open = || crate::harness::Copy::open_with(&vic, "a", &options);
+    let moving = json!({"op": "set", "values": {"A.x": 7}});
+    let assert_refused = |mut copy: crate::harness::Copy| {
+        assert_eq!(copy.ask(moving.clone(), "refused")["reason"], "read_only");
+        copy.end();
+    };
+    assert_refused(open());
+    cluster.kill("a-1");
+    assert_refused(open());
+    super::restart(&mut cluster, "a-1");
+    cluster.wait_until_healthy();
+
+    let mut copy = open();
+    run(file, "user role vic editor");
+    cluster.copy("a").save_box("B", 0);
+    eventually("she has heard", || copy.sync().get("B.x") == 0 && !folder.join("viewer-1").exists());
+    copy.ask(json!({"op": "offline"}), "offline");
+    copy.edit(moving.clone());
+    copy.end();
+    run(file, "user role vic viewer");
+    let mut copy = open();
+    assert_eq!(copy.sync().get("A.x"), 0);
+    run(file, "user role vic editor");
+    eventually("her edit is saved", || cluster.copy("a").sync().get("A.x") == 7);
+}
+
+#[test]
 fn a_client_of_an_archived_layout_is_not_saving_and_is_still_signed_in() {
     let cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
     let file = &cluster.path();
