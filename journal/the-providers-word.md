@@ -20,8 +20,8 @@ sign-in at a cut-off site is recorded at the heal.
 **Cost.** One call to the provider and one change of the register for each signed-in user every five minutes. A provider that ends a refresh token for another
 reason, such as a logout there or a rotation whose answer was lost, signs its user out too. Unsaved edits are kept. An account has a new optional field.
 
-**Still open.** A provider that gives no refresh token can be asked only through the person's browser. `a_sign_in_that_came_with_no_refresh_token_ends_too` is
-expected to fail. So is `a_sign_in_outlasts_a_new_refresh_token_that_never_arrives`: a provider says `invalid_grant` both of a token that it has replaced and of a disabled
+**Still open.** A sign-in with no refresh token [has been mended since](bugs/a-sign-in-with-no-refresh-token.md).
+`a_sign_in_outlasts_a_new_refresh_token_that_never_arrives` is expected to fail: a provider says `invalid_grant` both of a token that it has replaced and of a disabled
 person's. After a lost answer one of the two must be misjudged, and signing in again is the lesser harm.
 
 **Checked by a second model.** The lost answer holds: any answer can be lost after the provider has acted, and the next refusal is then the same for both people. The missing refresh token is no proof.

@@ -49,10 +49,7 @@ pub enum Change {
 impl Change {
     /// Whether somebody may be allowed less after it.
     pub fn may_take_rights(&self) -> bool {
-        !matches!(
-            self,
-            Self::AddUser { .. } | Self::CreateToken { .. } | Self::Invite { .. } | Self::SetProvider { .. }
-        )
+        !matches!(self, Self::AddUser { .. } | Self::CreateToken { .. } | Self::Invite { .. })
     }
 }
 

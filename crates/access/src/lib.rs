@@ -3,6 +3,7 @@
 //! A caller shows the cluster's secret, which makes it an administrator, or a token signed with that secret.
 //! A node judges a token by its own clock and its own [`Users`], so it needs no other node to do so.
 
+mod answers;
 mod bucket;
 mod certainty;
 mod change;

@@ -2,7 +2,8 @@
 //!
 //! An address can pass to another person, and a provider's `sub` never does. So a user is **linked** to an issuer and
 //! a `sub`, and is known by those alone. Only an administrator links one who exists: by naming the `sub`, or by an
-//! **invitation**, which works once. A name from the provider only ever names a new user.
+//! **invitation**, which works once. A link can be forwarded or misdirected, so a user who is named by an address also
+//! needs the provider's word for that. By itself, a name from the provider only ever names a new user.
 
 use anyhow::{Context, Result, bail, ensure};
 use loft_wire::{Author, Role};
@@ -51,6 +52,11 @@ pub struct Identity {
 
 fn hash_of(code: &str) -> String {
     blake3::hash(code.as_bytes()).to_string()
+}
+
+/// Two that differ in any other way than by the case of plain letters may be two mailboxes.
+fn is_same_address(one: &str, other: &str) -> bool {
+    one.eq_ignore_ascii_case(other)
 }
 
 impl Users {
@@ -109,6 +115,11 @@ impl Users {
         if let Some(Account { name: own, role: Some(_), .. }) = own {
             bail!("that invitation is for {name}, and this account at the provider is {own} already");
         }
+        let is_addressee = identity.name.as_ref().is_some_and(|it| is_same_address(it, &name));
+        ensure!(
+            is_addressee || !name.contains('@'),
+            "that invitation is for another address than the provider gives for this account; {remedy}"
+        );
         self.set_subject(author, identity.subject.clone())?;
         Ok(name)
     }
@@ -153,7 +164,8 @@ mod tests {
         directory.provider = Some(Provider {
             issuer,
             client_id,
-            client_secret: None,
+            client_secret: Some("hush".into()),
+            lacks_secret: false,
             by_username: false,
             new_users: None,
             lifetime_s: 1,
@@ -173,7 +185,7 @@ mod tests {
     fn with_kari_linked() -> Users {
         let mut directory = with_kari();
         let code = invite(&mut directory, KARI, 1);
-        assert_eq!(directory.enrol(&person("1", "any", Some(&code)), None, 0).unwrap(), KARI);
+        assert_eq!(directory.enrol(&person("1", KARI, Some(&code)), None, 0).unwrap(), KARI);
         directory
     }
 
@@ -188,6 +200,18 @@ mod tests {
         let newcomer = person("3", "ola@yard.example", None);
         assert!(with_kari().enrol(&newcomer, None, 0).is_err());
         assert_eq!(with_kari().enrol(&newcomer, Some(Role::Viewer), 0).unwrap(), "ola@yard.example");
+    }
+
+    #[test]
+    fn an_invitation_for_an_address_is_good_only_with_that_address() {
+        let mut directory = with_kari();
+        let code = invite(&mut directory, KARI, 1);
+        let nameless = Identity { name: None, ..person("2", "", Some(&code)) };
+        let others = ["ola@yard.example", "\u{212a}ari@yard.example"].map(|it| person("2", it, Some(&code)));
+        for other in others.iter().chain([&nameless]) {
+            assert!(directory.enrol(other, Some(Role::Viewer), 0).is_err(), "{other:?}");
+        }
+        assert_eq!(directory.enrol(&person("1", "Kari@yard.example", Some(&code)), None, 0).unwrap(), KARI);
     }
 
     #[test]
@@ -218,11 +242,13 @@ mod tests {
     }
 
     #[test]
-    fn a_backup_has_the_links_and_no_invitation() {
+    fn a_backup_has_the_links_and_no_invitation_or_client_secret() {
         let mut directory = with_kari_linked();
         let code = invite(&mut directory, KARI, 2);
         let entries = Vec::from_iter(directory.into_backup(&crate::Scope::First));
         let mut restored = Users::read(entries.iter().map(|(key, value)| (&**key, &**value))).unwrap();
+        assert!(entries.iter().all(|(_, value)| !String::from_utf8_lossy(value).contains("hush")));
+        assert!(restored.provider.as_ref().is_some_and(|it| it.lacks_secret));
         assert!(restored.enrol(&person("2", KARI, Some(&code)), None, 0).is_err());
         assert_eq!(restored.linked(&person("1", KARI, None), 0).unwrap(), KARI);
     }

@@ -3,41 +3,31 @@
 //! A node remembers nothing between the two steps, so any node can take either. The caller keeps the state and
 //! the verifier, and the nonce is a hash of the verifier, which ties the ID token to whoever began.
 
-use std::pin::Pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use loft_link::reqwest::{self, StatusCode, Url};
+use loft_link::reqwest::Url;
 use loft_link::warn_sparingly;
-use loft_wire::Role;
+use loft_wire::{Level, Role};
 use openidconnect::core::{
     CoreAuthPrompt, CoreAuthenticationFlow, CoreClient, CoreClientAuthMethod, CoreGenderClaim,
     CoreProviderMetadata, CoreTokenResponse, CoreUserInfoClaims,
 };
 use openidconnect::{
-    AsyncHttpClient, AuthType, AuthorizationCode, ClientId, ClientSecret, CsrfToken, EndpointMaybeSet,
-    EndpointNotSet, EndpointSet, HttpRequest, HttpResponse, IssuerUrl, Nonce, OAuth2TokenResponse,
-    PkceCodeChallenge, PkceCodeVerifier, RedirectUrl, RefreshToken, RequestTokenError, Scope, TokenResponse,
+    AccessToken, AuthType, AuthorizationCode, ClientId, ClientSecret, CsrfToken, EndpointMaybeSet,
+    EndpointNotSet, EndpointSet, IssuerUrl, Nonce, OAuth2TokenResponse, PkceCodeChallenge, PkceCodeVerifier,
+    RedirectUrl, RefreshToken, RequestTokenError, Scope, TokenResponse, UserInfoError,
 };
 use serde::{Deserialize, Serialize};
 
+use crate::answers::{Failure, Http};
+use crate::grant::Means;
 use crate::link::{Identity, Subject};
 use crate::{Grant, Renewal};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 /// Nobody waits for a renewal, and its answer may hold the only refresh token that still works.
 const RENEWAL_TIMEOUT: Duration = Duration::from_secs(60);
-/// Errors that say nothing of a person: the provider is out of order or busy, or does not know Loft. Any other is a refusal,
-/// since providers have many words for that.
-const IMPERSONAL_ERRORS: [&str; 7] = [
-    "temporarily_unavailable",
-    "server_error",
-    "unknown_error",
-    "slow_down",
-    "too_many_requests",
-    "invalid_client",
-    "unauthorized_client",
-];
 
 type Client = CoreClient<
     EndpointSet,
@@ -57,6 +47,9 @@ pub struct Provider {
     pub client_id: String,
     /// If it gave Loft one.
     pub client_secret: Option<String>,
+    /// Whether it has one that a backup left out.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_secret: bool,
     /// Whether a user's name is the claim `preferred_username`, and not `email`.
     pub by_username: bool,
     /// The role of somebody who is not a user yet. Without one, only users can sign in.
@@ -118,10 +111,12 @@ impl Provider {
             .add_scope(Scope::new("profile".into()))
             .add_scopes((!self.by_username).then(|| Scope::new("email".into())))
             .set_pkce_challenge(challenge);
-        if needs_consent_prompt(client.auth_uri().url(), offline.is_some()) {
+        let page = client.auth_uri().url();
+        if needs_consent_prompt(page, offline.is_some()) && !is_keycloak(page) {
             request = request.add_prompt(CoreAuthPrompt::Consent);
         }
         request = match offline {
+            _ if is_keycloak(page) => request,
             Some(offline) => request.add_scope(offline),
             // Google's way. Others must ignore a parameter that they do not know.
             None => request.add_extra_param("access_type", "offline"),
@@ -130,11 +125,12 @@ impl Provider {
         Ok(Begun { url: url.into(), state: state.into_secret(), verifier: verifier.into_secret() })
     }
 
-    /// The second step. Returns who has signed in, and the means to ask again if the provider gives any.
+    /// The second step. Returns who has signed in, and the means to ask again.
     pub async fn finish(
         &self,
         Finish { redirect, code, verifier, invitation }: Finish,
-    ) -> Result<(Identity, Option<Renewal>)> {
+        level: Level,
+    ) -> Result<(Identity, Renewal)> {
         let (client, http, _) = self.discover(ANSWER_TIMEOUT).await?;
         let (client, nonce) = (client.set_redirect_uri(RedirectUrl::new(redirect)?), nonce_of(&verifier));
         let exchange = client.exchange_code(AuthorizationCode::new(code))?;
@@ -145,43 +141,58 @@ impl Provider {
             id_token.claims(&client.id_token_verifier(), &nonce).context("the ID token is no good")?;
         let mut name = self.name_in(claims.preferred_username(), claims.email(), claims.email_verified());
         let is_final = name.is_some() && (self.by_username || claims.email_verified() == Some(true));
-        if !is_final
-            && claims.email_verified() != Some(false)
+        let lacks_name = !is_final && claims.email_verified() != Some(false);
+        let mut info: Option<CoreUserInfoClaims> = None;
+        if (lacks_name || answer.refresh_token().is_none())
             && let Ok(request) =
                 client.user_info(answer.access_token().clone(), Some(claims.subject().clone()))
         {
             // Only a new user needs a name, so the others sign in without this answer.
-            let info = request.request_async::<_, _, CoreGenderClaim>(&http).await.inspect_err(|error| {
+            let answer = request.request_async(&http).await.inspect_err(|error| {
                 warn_sparingly(format_args!("the provider does not say who has signed in: {error}"));
             });
-            name = info.ok().and_then(|info: CoreUserInfoClaims| {
-                let username = info.preferred_username().or(claims.preferred_username());
-                self.name_in(username, info.email().or(claims.email()), info.email_verified())
-            });
+            info = answer.ok();
+            if lacks_name {
+                name = info.as_ref().and_then(|info| {
+                    let username = info.preferred_username().or(claims.preferred_username());
+                    self.name_in(username, info.email().or(claims.email()), info.email_verified())
+                });
+            }
         }
-        if answer.refresh_token().is_none() {
+        let (means, token) = match answer.refresh_token() {
+            Some(token) => (Means::RefreshToken, &**token.secret()),
+            None if info.is_some() && level >= Level::GRANTS_FOR_ALL => {
+                (Means::AccessToken, &**answer.access_token().secret())
+            }
+            None => (Means::Nothing, ""),
+        };
+        if means != Means::RefreshToken {
             warn_sparingly(format_args!(
-                "the provider gave no refresh token, so whoever it disables stays signed in until that sign-in expires"
+                "the provider gave no refresh token, so that sign-in is a short one"
             ));
         }
         let subject = Subject { issuer: self.issuer.clone(), sub: claims.subject().to_string() };
-        Ok((
-            Identity { subject, name, invitation },
-            answer.refresh_token().map(|token| renewal(&answer, token)),
-        ))
+        Ok((Identity { subject, name, invitation }, renewal(&answer, means, token)))
     }
 
     /// Asks whether a grant's user may still be signed in. `None` is a no, and an error is no answer.
     pub async fn renew(&self, grant: &Grant) -> Result<Option<Renewal>> {
         let (client, http, _) = self.discover(RENEWAL_TIMEOUT).await?;
+        if grant.means == Means::AccessToken {
+            let request = client.user_info(AccessToken::new(grant.token.clone()), None)?;
+            return match request.request_async::<_, _, CoreGenderClaim>(&http).await {
+                Ok::<CoreUserInfoClaims, _>(_) => Ok(Some(grant.unchanged())),
+                Err(UserInfoError::Request(Failure::Refusal(_))) => Ok(None),
+                Err(error) => Err(error).context("the provider did not say who it is"),
+            };
+        }
         let token = RefreshToken::new(grant.token.clone());
         match client.exchange_refresh_token(&token)?.request_async(&http).await {
-            Ok(answer) => Ok(Some(renewal(&answer, answer.refresh_token().unwrap_or(&token)))),
-            Err(RequestTokenError::ServerResponse(refusal))
-                if !IMPERSONAL_ERRORS.contains(&refusal.error().as_ref()) =>
-            {
-                Ok(None)
+            Ok(answer) => {
+                let next = answer.refresh_token().unwrap_or(&token);
+                Ok(Some(renewal(&answer, Means::RefreshToken, next.secret())))
             }
+            Err(RequestTokenError::Request(Failure::Refusal(_))) => Ok(None),
             Err(error) => Err(error).context("the provider did not renew it"),
         }
     }
@@ -202,6 +213,10 @@ impl Provider {
     /// Asks afresh each time, so new signing keys need no cache to expire. Also gives the scope for a refresh token, if
     /// the provider has one.
     async fn discover(&self, timeout: Duration) -> Result<(Client, Http, Option<Scope>)> {
+        ensure!(
+            !self.lacks_secret,
+            "backups leave out the provider's client secret, so an administrator must run `loft user provider` again"
+        );
         let issuer = IssuerUrl::new(self.issuer.clone()).context("the issuer is not a URL")?;
         let http = Http(loft_link::outside_client(is_local(issuer.url()), timeout)?);
         ensure!(
@@ -219,42 +234,8 @@ impl Provider {
     }
 }
 
-/// How the library calls the provider.
-struct Http(reqwest::Client);
-
-impl<'a> AsyncHttpClient<'a> for Http {
-    type Error = reqwest::Error;
-    type Future = Pin<Box<dyn Future<Output = reqwest::Result<HttpResponse>> + Send + 'a>>;
-
-    fn call(&'a self, request: HttpRequest) -> Self::Future {
-        Box::pin(async move {
-            let answer = self.0.execute(request.try_into()?).await?;
-            // Such an answer may come from a gateway, so its words are not the provider's.
-            if answer.status() == StatusCode::TOO_MANY_REQUESTS || answer.status() >= StatusCode::BAD_GATEWAY
-            {
-                answer.error_for_status_ref()?;
-            }
-            let mut whole = HttpResponse::default();
-            (*whole.status_mut(), *whole.headers_mut()) = (answer.status(), answer.headers().clone());
-            *whole.body_mut() = answer.bytes().await?.into();
-            if let Some(body) = with_lifetime_as_number(whole.body()) {
-                *whole.body_mut() = body;
-            }
-            Ok(whole)
-        })
-    }
-}
-
-/// The library takes `expires_in` only as a number, and some providers send a text.
-fn with_lifetime_as_number(body: &[u8]) -> Option<Vec<u8>> {
-    let mut answer: serde_json::Value = serde_json::from_slice(body).ok()?;
-    let lifetime = answer.get_mut("expires_in")?;
-    *lifetime = lifetime.as_str()?.parse::<u64>().ok().into();
-    serde_json::to_vec(&answer).ok()
-}
-
-fn renewal(answer: &CoreTokenResponse, token: &RefreshToken) -> Renewal {
-    Renewal { token: token.secret().clone(), holds_s: answer.expires_in().map(|it| it.as_secs()) }
+fn renewal(answer: &CoreTokenResponse, means: Means, token: &str) -> Renewal {
+    Renewal { means, token: token.into(), holds_s: answer.expires_in().map(|it| it.as_secs()) }
 }
 
 /// How the provider takes the client's secret. The library would use a header whatever the provider says.
@@ -272,6 +253,11 @@ fn auth_type(metadata: &CoreProviderMetadata) -> AuthType {
 /// themselves.
 fn needs_consent_prompt(endpoint: &Url, has_offline_scope: bool) -> bool {
     !endpoint.path().ends_with(if has_offline_scope { "/oauth2/v2.0/authorize" } else { "/oauth2/authorize" })
+}
+
+/// Keycloak gives a refresh token unasked, and with `offline_access` turns away all who lack a role of that name.
+fn is_keycloak(endpoint: &Url) -> bool {
+    endpoint.path().ends_with("/protocol/openid-connect/auth")
 }
 
 fn is_local(url: &Url) -> bool {

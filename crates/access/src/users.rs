@@ -193,9 +193,10 @@ impl Users {
     }
 
     /// The entries that a layout's backup holds, for a cluster whose first layout it will be.
-    /// Tokens are signed for one cluster, and an invitation may have been used since.
+    /// Tokens are signed for one cluster, an invitation may have been used since, and the provider's secret opens more than the backup holds.
     pub fn into_backup(mut self, scope: &Scope) -> impl Iterator<Item = (String, Vec<u8>)> {
         (self.tokens, self.secret_sign_outs) = Default::default();
+        self.provider.iter_mut().for_each(|it| it.lacks_secret |= it.client_secret.take().is_some());
         for account in self.accounts.values_mut() {
             let role = account.role_on(scope);
             account.role = role.or(account.role.and(Some(Role::Viewer)));

@@ -163,14 +163,15 @@ async fn invite(link: &Connector, user: String) -> Result<()> {
         bail!("the server sent no invitation")
     };
     let page = link.cluster().page_at(&link.cluster().nodes.first().context("there is no node")?.address);
-    eprintln!("Whoever first signs in by this link, until {}, is {user}:", token::date(expires_s));
+    let who = if user.contains('@') { "with that address " } else { "" };
+    eprintln!("Whoever first signs in {who}by this link, until {}, is {user}:", token::date(expires_s));
     Ok(writeln!(stdout(), "{page}#invitation={invitation}")?)
 }
 
 async fn set_provider(link: &Connector, args: ProviderArgs) -> Result<()> {
     let Some((issuer, client_id)) = args.issuer.zip(args.client_id) else {
         change(link, &Change::SetProvider { provider: None }).await?;
-        eprintln!("Nobody can sign in through a provider now. Earlier sign-ins last until they expire.");
+        eprintln!("Nobody can sign in through a provider now. Earlier sign-ins have ended.");
         return Ok(());
     };
     let read = |path: PathBuf| {
@@ -181,6 +182,7 @@ async fn set_provider(link: &Connector, args: ProviderArgs) -> Result<()> {
         issuer,
         client_id,
         client_secret: secret.map(|secret| secret.trim_start_matches('\u{feff}').trim().into()),
+        lacks_secret: false,
         by_username: args.by_username,
         new_users: args.new_users,
         lifetime_s: args.expires.as_secs(),

@@ -1,4 +1,4 @@
-"""Whoever reads an invitation first becomes its user. With --control, the person whom it is for has used it."""
+"""Whoever reads an invitation first becomes its user, if that name is no address. With --control, Kari has used it."""
 
 import base64
 import hmac
@@ -62,9 +62,9 @@ threading.Thread(target=provider.serve_forever, daemon=True).start()
 with Cluster("--sites", "1", "--servers", "1") as cluster:
     (cluster.dir / "key").write_text(KEY)
     cluster.loft("user", "provider", ISSUER, "--client-id", "loft", "--client-secret-file", cluster.dir / "key")
-    invitation = cluster.loft("user", "add", "kari@yard.example", "--role", "editor").split("invitation=")[1].strip()
+    invitation = cluster.loft("user", "add", "kari", "--role", "editor").split("invitation=")[1].strip()
     api = Api(cluster)
     if CONTROL:
         given(sign_in(api, "kari", invitation), "Kari could not sign in")
     api.token = sign_in(api, "ola", invitation)
-    need(not api.token or api.ok("nodes")["user"]["name"] != "kari@yard.example", "Ola is signed in as Kari")
+    need(not api.token or api.ok("nodes")["user"]["name"] != "kari", "Ola is signed in as Kari")

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use axum::extract::State;
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use axum::routing::{get, post};
 use axum::{Form, Json, Router};
 use base64::Engine;
@@ -35,6 +35,8 @@ struct Mind {
     errors: BTreeMap<String, (u16, &'static str, u64)>,
     /// Whether it gives `expires_in` as a text, and leaves `email_verified` to its broken userinfo route.
     is_sloppy: bool,
+    /// How often its userinfo route has vouched for somebody.
+    vouched: u64,
 }
 
 struct Provider {
@@ -42,7 +44,7 @@ struct Provider {
     runtime: Runtime,
 }
 
-/// A code is a name, a space and the nonce. The name `brief` gets no refresh token, and that of `blocked` is refused.
+/// A code is a name, a space and the nonce. The names `brief` and `known` get no refresh token, and that of `blocked` is refused.
 async fn token(
     State(mind): State<Arc<Mutex<Mind>>>,
     Form(form): Form<HashMap<String, String>>,
@@ -56,7 +58,10 @@ async fn token(
     let is_stale = code.is_none() && mind.rotates && rest != mind.given[name].to_string();
     if let Some((status, error, count)) = mind.errors.get_mut(name) {
         *count += 1;
-        return (StatusCode::from_u16(*status).unwrap(), Json(json!({"error": error})));
+        return (
+            StatusCode::from_u16(*status).unwrap(),
+            Json(if error.is_empty() { Value::Null } else { json!({"error": error}) }),
+        );
     }
     if name == "blocked" && code.is_none() {
         return (StatusCode::FORBIDDEN, Json(json!({"error": "access_denied"})));
@@ -82,12 +87,30 @@ async fn token(
             CoreHmacKey::new(CLIENT_SECRET).sign(&CoreJwsSigningAlgorithm::HmacSha256, text.as_bytes());
         answer["id_token"] = format!("{text}.{}", BASE64_URL_SAFE_NO_PAD.encode(signature.unwrap())).into();
     }
-    if name != "brief" {
+    if name == "known" {
+        (answer["access_token"], answer["expires_in"]) = (name.into(), 120.into());
+    } else if name != "brief" {
         let given = mind.given.entry(name.into()).or_default();
         *given += 1;
         answer["refresh_token"] = format!("{name} {given}").into();
     }
     (StatusCode::OK, Json(answer))
+}
+
+/// It is broken for all but the person `known`.
+async fn user_info(
+    State(mind): State<Arc<Mutex<Mind>>>,
+    headers: HeaderMap,
+) -> Result<Json<Value>, StatusCode> {
+    let mut mind = mind.lock().unwrap();
+    if headers["authorization"] != "Bearer known" {
+        return Err(StatusCode::NOT_FOUND);
+    }
+    if mind.disabled.contains("known") {
+        return Err(StatusCode::UNAUTHORIZED);
+    }
+    mind.vouched += 1;
+    Ok(Json(json!({"sub": "known"})))
 }
 
 impl Provider {
@@ -104,7 +127,7 @@ impl Provider {
             "authorization_endpoint": format!("{issuer}/{page}"),
             "token_endpoint": format!("{issuer}/token"),
             "jwks_uri": format!("{issuer}/keys"),
-            "userinfo_endpoint": format!("{issuer}/missing"),
+            "userinfo_endpoint": format!("{issuer}/info"),
             "scopes_supported": scopes,
             "response_types_supported": ["code"],
             "subject_types_supported": ["public"],
@@ -114,6 +137,7 @@ impl Provider {
         let router = Router::new()
             .route("/.well-known/openid-configuration", get(Json(metadata)))
             .route("/keys", get(Json(json!({"keys": []}))))
+            .route("/info", get(user_info))
             .route("/token", post(token));
         runtime.spawn(axum::serve(listener, router.with_state(mind.clone())).into_future());
         let provider = Self { mind, runtime };
@@ -122,11 +146,15 @@ impl Provider {
     }
 
     fn set(&self, cluster: &Cluster, expires: &str) {
+        self.set_as(cluster, "loft", expires);
+    }
+
+    fn set_as(&self, cluster: &Cluster, client_id: &str, expires: &str) {
         let issuer = self.mind().issuer.clone();
         let secret = cluster.dir().join("client-secret");
         std::fs::write(&secret, CLIENT_SECRET).unwrap();
         let options =
-            ["--client-id", "loft", "--expires", expires, "--new-users", "viewer", "--client-secret-file"];
+            ["--client-id", client_id, "--expires", expires, "--new-users", "viewer", "--client-secret-file"];
         run(
             &cluster.path(),
             &[&["user", "provider", &issuer], &options[..], &[secret.to_str().unwrap()]].concat(),
@@ -223,6 +251,7 @@ fn a_sign_in_outlasts_its_refresh_tokens_and_a_provider_that_is_out_of_order() {
     run(&cluster.path(), &["backup", "create", backup.to_str().unwrap()]);
     let records = loft_release::backup::Backup::open(&backup).unwrap().manifest.register;
     assert!(records.iter().all(|(key, _)| !key.starts_with(loft_access::Grant::PREFIX)));
+    assert!(records.iter().all(|(_, value)| !String::from_utf8_lossy(value).contains(CLIENT_SECRET)));
 }
 
 #[test]
@@ -246,17 +275,24 @@ fn a_sign_in_at_a_site_that_is_cut_off_is_checked_after_a_restart_once_the_link_
 }
 
 #[test]
-fn a_sign_in_is_checked_again_once_its_provider_is_set_again() {
+fn another_client_id_or_issuer_or_none_ends_every_sign_in_and_no_other_token() {
     let cluster = Cluster::start(&ONE_SERVER);
     let (provider, address) = (Provider::of(&cluster), &cluster.node("a-1").address);
-    let kari = provider.sign_in(address, "kari");
-    run(&cluster.path(), &["user", "provider", "--remove"]);
-    // Time enough for its grant to fall due.
-    std::thread::sleep(std::time::Duration::from_secs(3));
-    provider.mind().disabled.insert("kari".into());
-    provider.set(&cluster, "12h");
-    let blocked = provider.sign_in(address, "blocked");
-    eventually("both have ended", || is_ended(address, &kari) && is_ended(address, &blocked));
+    let (_, scripts) = add(&cluster, "ola", "editor");
+    let changes: [&dyn Fn(); 3] =
+        [&|| provider.set_as(&cluster, "loft-2", "12h"), &|| _ = Provider::of(&cluster), &|| {
+            _ = run(&cluster.path(), &["user", "provider", "--remove"])
+        }];
+    for (change, others) in changes.into_iter().zip([40, 0, 0]) {
+        let names = (0..others).map(|it| format!("person{it}")).chain(["kari".into(), "known".into()]);
+        let tokens = Vec::from_iter(names.map(|name: String| provider.sign_in(address, &name)));
+        provider.set(&cluster, "11h");
+        assert!(tokens.iter().all(|it| works(address, it)));
+        change();
+        eventually("all have ended", || tokens.iter().all(|it| is_ended(address, it)));
+        provider.set(&cluster, "12h");
+        assert!(works(address, &scripts) && tokens.iter().all(|it| is_ended(address, it)));
+    }
 }
 
 /// A known issue. The provider says of a token that it has replaced just what it says of a disabled person's.
@@ -274,9 +310,20 @@ fn a_sign_in_outlasts_a_new_refresh_token_that_never_arrives() {
     assert!(works(address, &kari), "a lost answer has ended the sign-in");
 }
 
-/// A known issue. Such a provider can be asked only through the person's browser.
 #[test]
-#[should_panic(expected = "the sign-in outlasts the provider's word")]
+fn with_no_refresh_token_the_provider_is_asked_with_the_access_token() {
+    let cluster = Cluster::start(&ONE_SERVER);
+    let (provider, address) = (Provider::of(&cluster), &cluster.node("a-1").address);
+    let known = provider.sign_in(address, "known");
+    let now_s = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    assert!(loft_wire::Claims::read(&known).unwrap().0.expires_s < now_s + 120, "it outlasts that token");
+    eventually("it has been asked again", || provider.mind().vouched > 1);
+    assert!(works(address, &known));
+    provider.mind().disabled.insert("known".into());
+    eventually("the sign-in has ended", || is_ended(address, &known));
+}
+
+#[test]
 fn a_sign_in_that_came_with_no_refresh_token_ends_too() {
     let cluster = Cluster::start(&ONE_SERVER);
     let (provider, address) = (Provider::of(&cluster), &cluster.node("a-1").address);
@@ -306,6 +353,15 @@ fn entra_is_asked_for_a_refresh_token_without_a_prompt_for_consent() {
 }
 
 #[test]
+fn keycloak_is_not_asked_for_offline_access() {
+    let cluster = Cluster::start(&ONE_SERVER);
+    let page = "realms/yard/protocol/openid-connect/auth";
+    let provider = Provider::with_page(&cluster, page, &["openid", "offline_access"]);
+    let url = provider.runtime.block_on(begin(&cluster));
+    assert!(!url.contains("offline") && !url.contains("prompt="), "{url}");
+}
+
+#[test]
 fn google_is_asked_for_a_refresh_token_at_every_sign_in_and_entras_older_route_for_no_consent() {
     let cluster = Cluster::start(&ONE_SERVER);
     for (page, asks_consent) in [("o/oauth2/v2/auth", true), ("tenant/oauth2/authorize", false)] {
@@ -321,16 +377,22 @@ fn any_refusal_of_a_person_ends_the_sign_in_and_no_other_error_does() {
     let cluster = Cluster::start(&ONE_SERVER);
     let (provider, address) = (Provider::of(&cluster), &cluster.node("a-1").address);
     let answer_with = |(status, error): (u16, &'static str)| {
-        let name = format!("{error}-{status}");
+        let name = format!("{status}-{error}");
         let token = provider.sign_in(address, &name);
         provider.mind().errors.insert(name, (status, error, 0));
         token
     };
     let others = [(401, "invalid_client"), (500, "server_error"), (429, "busy"), (502, "no_upstream")];
-    let others = others.map(answer_with);
+    let googles = [(500, "internal_failure"), (401, "deleted_client")];
+    let others = Vec::from_iter(others.into_iter().chain(googles).map(answer_with));
     // The first two are Dex's: for a token that it has dropped, and for a person whom its directory has.
-    let refusals =
-        [(400, "invalid_request"), (500, "invalid_request"), (400, "interaction_required"), (401, "barred")];
+    let refusals = [
+        (400, "invalid_request"),
+        (500, "invalid_request"),
+        (400, "interaction_required"),
+        (401, "barred"),
+        (401, ""),
+    ];
     for token in refusals.map(answer_with) {
         eventually("the sign-in has ended", || is_ended(address, &token));
     }

@@ -85,6 +85,9 @@ pub async fn change(
     update.await?;
     super::teach(&node, &*node.register.read()?);
     tracing::info!(on = layout, "{} {change}", user.name);
+    if let Change::SetProvider { .. } = change {
+        super::grants::end_strays(&node).await?;
+    }
     if change.may_take_rights() {
         super::spreading::spread(&node).await;
     }

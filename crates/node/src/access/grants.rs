@@ -1,25 +1,28 @@
 //! Ending the sign-ins of somebody whom the provider no longer vouches for.
 //!
 //! Only the arbiter asks, since a provider may take each refresh token once. A provider that does not answer ends nothing.
+//! A grant from another issuer or client id is a **stray**. Nobody can be asked about it, so its sign-ins end.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use loft_access::Grant;
+use loft_access::{Grant, Provider, Users};
 use loft_link::warn_sparingly;
 use loft_server::{Register, RegisterError, Write};
 use loft_store::Annex;
 use tokio::time::{sleep, timeout};
 
-use super::changes::writes_for;
+use super::changes::{Failure, writes_for};
 use crate::process::Node;
 
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a sign-in waits for the arbiter to record its grant, before that goes on without it.
 const RECORDING_PATIENCE: Duration = Duration::from_secs(2);
 const ASKED_AT_ONCE: usize = 8;
+/// So many accounts fit in one change of the register.
+const ENDED_AT_ONCE: usize = 32;
 
 fn stored(register: &Register, key: &str) -> Option<Grant> {
     serde_json::from_slice(&register.get(key)?.value).ok()
@@ -29,12 +32,38 @@ fn storing(register: &Register, key: &str, grant: Option<&Grant>) -> Write {
     register.replacing(key, grant.map(|it| encode(it).into()))
 }
 
-/// One from another provider waits, in case that is set again.
+fn all(register: &Register) -> impl Iterator<Item = Grant> {
+    register.under(Grant::PREFIX).filter_map(|(key, _)| stored(register, key))
+}
+
+fn is_stray(grant: &Grant, provider: Option<&Provider>) -> bool {
+    provider.is_none_or(|it| !grant.is_from(it))
+}
+
 fn due(node: &Node, register: &Register) -> Vec<Grant> {
     let (now_s, directory) = (node.gate.now_s(), node.gate.directory());
-    let can_ask = |grant: &Grant| directory.provider.as_ref().is_some_and(|it| grant.is_from(it));
-    let all = register.under(Grant::PREFIX).filter_map(|(key, _)| stored(register, key));
-    all.filter(|grant| grant.until_s <= now_s || grant.due_s <= now_s && can_ask(grant)).collect()
+    let is_due = |it: &Grant| it.until_s.min(it.due_s) <= now_s || is_stray(it, directory.provider.as_ref());
+    all(register).filter(is_due).collect()
+}
+
+/// Ends the sign-ins of all strays.
+pub async fn end_strays(node: &Node) -> Result<(), Failure> {
+    let mut may_be_more = true;
+    while may_be_more {
+        let update = node.register.update(|register| {
+            let provider = super::directory_in(register)?.provider;
+            let strays = all(register).filter(|it| is_stray(it, provider.as_ref()));
+            let strays = Vec::from_iter(strays.take(ENDED_AT_ONCE));
+            may_be_more = strays.len() == ENDED_AT_ONCE;
+            let end = |users: &mut Users| strays.iter().try_for_each(|it| users.end_sign_ins(it).map(drop));
+            let ((), endings) = writes_for(register, end)?;
+            let removals = strays.iter().map(|it| storing(register, &it.key(), None));
+            Ok::<_, Failure>(removals.chain(endings).collect())
+        });
+        update.await?;
+    }
+    super::teach(node, &*node.register.read()?);
+    Ok(())
 }
 
 fn encode(grant: &Grant) -> Vec<u8> {
@@ -111,7 +140,8 @@ pub async fn renew_all(node: Arc<Node>) {
         if node.register.read().is_ok_and(|register| !due(&node, &register).is_empty())
             && let Ok(status) = crate::status::of_server(&node).await
             && status.arbiter.is_some_and(|seat| is_own(&node, seat))
-            && let Ok(register) = node.register.latest().await
+            && end_strays(&node).await.is_ok()
+            && let Ok(register) = node.register.read()
         {
             let grants = stream::iter(due(&node, &register));
             grants.for_each_concurrent(ASKED_AT_ONCE, |grant| renew(&node, grant)).await;
@@ -125,10 +155,10 @@ fn is_own(node: &Node, seat: usize) -> bool {
 
 async fn renew(node: &Node, grant: Grant) {
     let provider = node.gate.directory().provider.clone();
-    let provider = provider.filter(|it| grant.is_from(it) && node.gate.now_s() < grant.until_s);
-    let (next, is_refused) = match provider {
-        None => (None, false),
-        Some(provider) => match provider.renew(&grant).await {
+    let Some(provider) = provider.filter(|it| grant.is_from(it)) else { return };
+    let (next, is_refused) = match node.gate.now_s() < grant.until_s {
+        false => (None, false),
+        true => match provider.renew(&grant).await {
             Ok(Some(renewal)) => (Some(grant.clone().renewed(renewal, node.gate.now_s())), false),
             Ok(None) => (None, true),
             Err(error) => {

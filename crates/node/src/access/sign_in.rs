@@ -9,7 +9,7 @@ use std::time::Duration;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use axum::{Extension, Json};
-use loft_access::{Begin, Begun, Denied, Finish, Grant, NewToken, Provider, User, Users, bearer};
+use loft_access::{Begin, Begun, Certainty, Denied, Finish, Grant, NewToken, Provider, User, Users, bearer};
 use loft_link::{Caller, Place, Places};
 use loft_wire::Level;
 use serde::Deserialize;
@@ -28,6 +28,7 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 async fn provider(node: &Node, caller: &Caller) -> Result<(Provider, Place<IpAddr>), Failure> {
     static STEPS: LazyLock<Places<IpAddr>> = LazyLock::new(|| Places::new(STEPS_PER_ADDRESS));
     node.register.read()?;
+    node.gate.certainty().await_news(Certainty::PATIENCE).await?;
     let waiting = async {
         loop {
             match STEPS.take(caller.address.ip()) {
@@ -62,7 +63,8 @@ pub async fn finish(
     Json(request): Json<Finish>,
 ) -> Result<Json<NewToken>, Failure> {
     let (provider, _place) = provider(&node, &caller).await?;
-    let (identity, renewal) = provider.finish(request).await?;
+    let level = crate::level::known(&node);
+    let (identity, renewal) = provider.finish(request, level).await?;
     let now_s = node.gate.now_s();
     let name = match node.gate.directory().linked(&identity, now_s) {
         Some(name) => name,
@@ -80,9 +82,9 @@ pub async fn finish(
             update(&node, enrol).await?
         }
     };
-    let claims = node.gate.directory().sign_in(&name, now_s, provider.lifetime_s, rand::random());
+    let claims = node.gate.directory().sign_in(&name, now_s, renewal.lifetime_s(&provider), rand::random());
     let claims = claims.map_err(|error| Denied::Forbidden(error.to_string()))?;
-    if let Some(renewal) = renewal {
+    if renewal.is_kept_at(level) {
         let grant = Grant::new(&provider, claims.author, claims.expires_s, renewal, now_s);
         super::grants::keep(&node, grant).await;
     }
