@@ -1623,6 +1623,7 @@ components:
         time_ms: { type: integer, description: "When it was made, since 1970." }
         shapes: { type: integer }
         breaches: { type: integer }
+        caveat: { type: string, description: "For a freeze of pipes from before level 9, that an earlier recut may have been missed." }
 
     Verdict:
       type: object

@@ -86,13 +86,15 @@ impl Live {
             *sweeper = self.read(move |layout| (looking.look(layout), looking).1).await?;
         }
         loop {
-            let asked = sweeper.clone();
+            let (asked, keeps_cuts) = (sweeper.clone(), self.host.level() >= loft_wire::Level::KEPT_CUTS);
             let next = move |layout: &Layout| {
                 let is_loose = || layout.freezes().any(|it| !it.loose_pins().is_empty());
+                let lacks_cuts = || keeps_cuts && loft_piping::freeze_lacking_cuts(layout).is_some();
                 match asked.next(layout) {
                     None if !is_archived => loft_authoring::deleting_spares(layout)
                         .or_else(|| loft_authoring::mending_returns(layout))
                         .or_else(|| is_loose().then_some(Request::Loosen))
+                        .or_else(|| lacks_cuts().then_some(Request::KeepCuts))
                         .or_else(|| loft_authoring::renewing_bounds(layout)),
                     next => next,
                 }

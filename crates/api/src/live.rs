@@ -561,9 +561,9 @@ impl Live {
         let turn = self.visit_turn.clone().lock_owned().await;
         let (reply, answer) = oneshot::channel();
         // A clone that is made meanwhile keeps to that level too.
-        let is_at_level_7 = self.host.level() < loft_wire::Level::ONE_VALUE;
+        let level = self.host.level().0;
         let work = move |(layout, moment): (&mut Layout, _)| {
-            layout.authoring_at_level_7(is_at_level_7, |layout| work(layout, moment))
+            layout.authoring_at_level(level, |layout| work(layout, moment))
         };
         self.host.visit(Box::new(move |found| {
             _ = reply.send(found.map(work));

@@ -47,6 +47,7 @@ impl<'a> Asked<'a> {
             Request::Gesture(gesture) => self.gesture = Some(*gesture),
             Request::Shift
             | Request::Loosen
+            | Request::KeepCuts
             | Request::Verbatim
             | Request::RecordOrder { .. }
             | Request::Rank { .. }

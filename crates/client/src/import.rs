@@ -254,10 +254,9 @@ impl<P: FnMut(Progress)> Sending<'_, P> {
         let stage =
             &format!("solving {} shapes and {} constraints", plan.report.shapes, plan.report.constraints);
         let solved = |done, of| (self.progress)(Progress::of(stage, done, of));
-        let is_at_level_7 = self.client.level() < loft_wire::Level::ONE_VALUE;
+        let level = self.client.level().0;
         let rehearse = |clone: &mut Layout| plan.rehearse(clone, solved);
-        let rehearsed =
-            heavy(|| self.client.layout().clone().authoring_at_level_7(is_at_level_7, rehearse)).await;
+        let rehearsed = heavy(|| self.client.layout().clone().authoring_at_level(level, rehearse)).await;
         let delivery = rehearsed.map_err(FormatError::from)?;
         while !self.deliver(delivery.clone()).await? {
             (self.progress)(Progress::at("its site is out of reach; beginning again"));

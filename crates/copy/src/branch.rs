@@ -59,7 +59,7 @@ impl LocalCopy {
         // A twin draws the same random numbers.
         let seed = rand::Rng::random::<u64>(&mut self.random) ^ now_us;
         let new = |live: &mut Layout| name.map(|name| View::new(live, name, seed));
-        let view = self.layout.authoring_at_level_7(self.may_be_at_level_7(), new);
+        let view = self.layout.authoring_at_level(self.level.0, new);
         let told = Told::recalling(self.inbox.told().iter().map(|it| it.0));
         self.on_branch = view.map(|view| Box::new(OnBranch { view, told, laid_us: now_us, lag: Lag::None }));
         self.recall_renamings();
@@ -116,8 +116,8 @@ impl LocalCopy {
 
     /// Queues the open step to be saved, if there is one. If that is refused, the step is undone.
     pub fn post_step(&mut self, now_us: u64) -> Option<Result<Applied, Refusal>> {
-        let (is_at_level_7, view) = (self.may_be_at_level_7(), &mut self.on_branch.as_mut()?.view);
-        let post = self.layout.authoring_at_level_7(is_at_level_7, |live| view.post(live))?;
+        let view = &mut self.on_branch.as_mut()?.view;
+        let post = self.layout.authoring_at_level(self.level.0, |live| view.post(live))?;
         let outcome = post.and_then(|post| self.edit(now_us, &post));
         self.tend_branch(now_us);
         Some(outcome)
@@ -144,7 +144,6 @@ impl LocalCopy {
     }
 
     pub(crate) fn tend_branch(&mut self, now_us: u64) {
-        let is_at_level_7 = self.may_be_at_level_7();
         let Some(OnBranch { view, laid_us, lag, .. }) = self.on_branch.as_deref_mut() else { return };
         let is_due = match lag {
             Lag::None => false,
@@ -154,7 +153,7 @@ impl LocalCopy {
             }
             Lag::Great => true,
         };
-        self.layout.authoring_at_level_7(is_at_level_7, |live| match is_due {
+        self.layout.authoring_at_level(self.level.0, |live| match is_due {
             _ if view.has_open_step() => {}
             true => {
                 view.renew(live);

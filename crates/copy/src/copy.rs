@@ -188,9 +188,8 @@ impl LocalCopy {
         let request = &*self.signed(request)?;
         let request = &*request.with_loosening(&self.layout);
         let stamp = (self.writer, self.server_time(now_us));
-        let is_at_level_7 = self.may_be_at_level_7();
         let author = |layout: &mut Layout| self.author.edit(layout, stamp, request, sight);
-        let mut authored = self.layout.authoring_at_level_7(is_at_level_7, author)?;
+        let mut authored = self.layout.authoring_at_level(self.level.0, author)?;
         let goes_on = self.streak.goes_on_with(&authored.edit, self.syncs.last_id());
         if self.level >= loft_wire::Level::RULINGS_HAD
             && (!goes_on || authored.edit.named_of_others().next().is_some())

@@ -22,11 +22,6 @@ impl LocalCopy {
         }
     }
 
-    /// What [`authoring_at_level_7`](loft_layout::Layout::authoring_at_level_7) must be told, for an edit or a branch's view.
-    pub(crate) fn may_be_at_level_7(&self) -> bool {
-        self.level < Level::ONE_VALUE
-    }
-
     /// What an outdated copy cannot read, no other node will put differently.
     pub(crate) fn blame_level(&self, failure: Failure) -> Failure {
         if failure.is_own || self.level <= Level::own() {

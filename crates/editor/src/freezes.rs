@@ -24,6 +24,8 @@ pub struct Listed {
     is_thawing: bool,
     /// Its breaches, in words.
     breach: Option<String>,
+    /// What may have been missed, if it was made without its cuts.
+    caveat: Option<&'static str>,
     /// The query for its shapes.
     query: String,
 }
@@ -38,6 +40,7 @@ impl Listed {
             is_pending: freeze.is_pending(),
             is_thawing: freeze.is_thawing(),
             breach: Breach::summary(breaches),
+            caveat: freeze.caveat(),
             query: format!("freeze = {}", loft_query::quoted(&freeze.sign().name)),
         }
     }

@@ -29,6 +29,7 @@ pub fn freeze_json(freeze: FreezeView) -> ObjectWriter {
         .field("time_ms", &(freeze.id().time() / 1_000))
         .field("shapes", &freeze.shape_count())
         .field("breaches", &freeze.breaches().len())
+        .optional("caveat", freeze.caveat())
 }
 
 /// Adds the list of a layout's freezes to an object.

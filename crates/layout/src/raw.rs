@@ -170,6 +170,8 @@ impl<'a> Raw<'a> {
         fn constraints_on(shape: u32) -> Vec<Con> = constraints_on;
         /// The part that ends some pins of a freeze, for an edit to carry. Solve first.
         fn loosening(freeze: Id, pins: &[Attr], edit: Priority) -> crate::Freeze = loosening;
+        /// The part that gives an older freeze its cuts, for an edit to carry.
+        fn keeping_cuts(freeze: Id, cuts: &crate::Cuts) -> crate::Freeze = keeping_cuts;
         /// What an edit that is about to be applied replaces.
         fn replaced_by(edit: &Edit) -> crate::Reserve = replaced_by;
         /// The replacements among the ops of an edit that is being made, given what they have removed.
@@ -263,7 +265,7 @@ impl<'a> Raw<'a> {
         /// Every freeze and part of one, oldest first.
         fn freezes() -> impl Iterator<Item = (Id, &'a Arc<Freeze>)> = freezes.iter;
         /// The freeze of some shapes as they are now, for an edit to carry, and the attributes that it pins. Solve first.
-        fn survey(shapes: &[u32], edit: Priority, sign: Sign, mends: Option<Id>) -> Result<(Freeze, Vec<Attr>), Refusal> = survey;
+        fn survey(shapes: &[u32], edit: Priority, sign: Sign, mends: Option<Id>, cuts: Option<&crate::Cuts>) -> Result<(Freeze, Vec<Attr>), Refusal> = survey;
         /// What a thaw would write, the weakest first.
         fn thawed_values(thaw: &Thaw) -> Vec<(Id, Field, Value)> = thawed_values;
         /// If all of some attributes are held and a freeze has a part in that: its sign, and the constraints that have.

@@ -70,6 +70,8 @@ pub enum Request {
     Rank { shape: String, ranks: Ranks },
     /// Says that its batch means something else by some attributes, and so does not turn them on. Refused where they count.
     LeaveOff(crate::Reading),
+    /// Gives the first freeze that lacks its [cuts](crate::Cuts) those that it has now. It needs level 9.
+    KeepCuts,
 }
 
 /// A shape's [recorded ranks](crate::raw::RECORDED_RANKS), in that order.

@@ -156,6 +156,14 @@ impl Layout {
         Ok(())
     }
 
+    /// Lets `author` make edits for a cluster that may be at no more than some level. So does a clone that `author` makes.
+    pub fn authoring_at_level<T>(&mut self, level: u32, author: impl FnOnce(&mut Self) -> T) -> T {
+        let before = std::mem::replace(&mut self.is_at_level_8, level <= 8);
+        let outcome = self.authoring_at_level_7(level <= 7, author);
+        self.is_at_level_8 = before;
+        outcome
+    }
+
     /// Lets `author` make edits for a cluster that may be at level 7. None says [`Op::OneValue`], or changes a type before one
     /// has. Nor does one on a clone that `author` makes.
     pub fn authoring_at_level_7<T>(&mut self, is_at_level_7: bool, author: impl FnOnce(&mut Self) -> T) -> T {

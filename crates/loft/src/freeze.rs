@@ -111,6 +111,9 @@ pub async fn list(ListArgs { target, json }: ListArgs) -> Result<ExitCode> {
         let since = humantime::format_rfc3339_seconds(since).to_string();
         [name, state, it["shapes"].to_string(), it["breaches"].to_string(), owner, since, note]
     };
+    for it in each(&answer["freezes"]).iter().filter(|it| !json && it["caveat"].is_string()) {
+        eprintln!("loft: {}: {}", printable(&text(&it["freeze"])), printable(&text(&it["caveat"])));
+    }
     print(match each(&answer["freezes"]) {
         _ if json => answer.to_string(),
         [] => "nothing is frozen".into(),

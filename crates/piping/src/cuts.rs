@@ -20,23 +20,39 @@ const ITEMS_PER_PIPE: usize = 10;
 
 /// Which fittings are in which pipes.
 pub struct Fittings<'a> {
-    plant: Plant<'a>,
-    atlas: Atlas,
+    pub(crate) plant: Plant<'a>,
+    pub(crate) atlas: Atlas,
     /// By pipe.
     lacking: FxHashMap<u32, Vec<Seat<'a>>>,
 }
 
 /// Some shapes, and the others that decide how the pipes among them are cut.
 pub fn with_their_fittings<'a>(layout: &'a Layout, shapes: Vec<ShapeView<'a>>) -> Vec<ShapeView<'a>> {
-    widened(layout, shapes, 1)
+    widened(layout, shapes, 1, |_, _| true)
 }
 
 /// The same, and so on for the pipes that this brings in. Freezing all of these keeps every cut among them.
+///
+/// It brings in no pipe of a freeze that has a recut, so only who asks for all of those can [renew](crate::cuts_to_keep) that.
 pub fn with_all_that_cuts<'a>(layout: &'a Layout, shapes: Vec<ShapeView<'a>>) -> Vec<ShapeView<'a>> {
-    widened(layout, shapes, usize::MAX)
+    let mut has_recut = FxHashMap::default();
+    widened(layout, shapes, usize::MAX, |all, shape| {
+        let is_recut = |it: ShapeView<'a>| {
+            it.kind() == PIPE_KIND && all.plant.recut(&all.atlas, it, all.cutting(it).as_ref()).is_some()
+        };
+        let mut freezes = layout.freezes().filter(|it| shape.kind() == PIPE_KIND && it.has(shape));
+        !freezes.any(|it| {
+            *has_recut.entry(it.id()).or_insert_with(|| !it.is_renewed() && it.shapes().any(is_recut))
+        })
+    })
 }
 
-fn widened<'a>(layout: &'a Layout, mut shapes: Vec<ShapeView<'a>>, rounds: usize) -> Vec<ShapeView<'a>> {
+fn widened<'a>(
+    layout: &'a Layout,
+    mut shapes: Vec<ShapeView<'a>>,
+    rounds: usize,
+    mut takes: impl FnMut(&Fittings<'a>, ShapeView<'a>) -> bool,
+) -> Vec<ShapeView<'a>> {
     let (all, mut done) = (LazyCell::new(|| Fittings::of(layout)), 0);
     let mut known = FxHashSet::from_iter(shapes.iter().map(ShapeView::slot));
     for _ in 0..rounds {
@@ -46,7 +62,7 @@ fn widened<'a>(layout: &'a Layout, mut shapes: Vec<ShapeView<'a>>, rounds: usize
         }
         done = shapes.len();
         let inputs = all.for_each(&pipes, Fittings::inputs_of).into_iter().flatten();
-        shapes.extend(inputs.filter(|it| known.insert(it.slot())));
+        shapes.extend(inputs.filter(|it| known.insert(it.slot()) && takes(&all, *it)));
     }
     shapes
 }

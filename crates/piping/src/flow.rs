@@ -5,7 +5,7 @@ use loft_layout::raw::PIPE_KIND;
 use crate::astray::is_fitting;
 use crate::joints::Part;
 use crate::memo::recall;
-use crate::{MOUNTS, Plant};
+use crate::{MOUNTS, Plant, ROUNDING, Spot};
 
 /// The attribute that says which way a valve, flange, pump or exchanger faces: one of [`FACINGS`].
 pub const FACING: &str = "facing";
@@ -15,6 +15,18 @@ pub const FACINGS: [&str; 4] = ["right", "down", "left", "up"];
 pub const VALVE_TYPE: &str = "valve_type";
 /// The types of valve that take pipes on more than one axis.
 pub const BENT_VALVES: [&str; 2] = ["angle", "three-way"];
+
+/// Whether the flow through a valve on a riser goes up, by its place in [`FACINGS`]: if that is `right` or `up`.
+pub fn flows_upwards(facing: usize) -> bool {
+    matches!(facing, 0 | 3)
+}
+
+/// How far a step goes with the flow of a facing: in the drawing, and then by height.
+pub(crate) fn along_flow(facing: usize, [from, to]: [Spot; 2]) -> [i64; 2] {
+    let (axis, sign) = (facing % 2, if facing < 2 { 1 } else { -1 });
+    let rise = if flows_upwards(facing) { to[2] - from[2] } else { from[2] - to[2] };
+    [sign * (to[axis] - from[axis]) / (2 * ROUNDING + 1), rise]
+}
 
 impl Plant<'_> {
     /// The pipes that a fitting is joined to, each once.

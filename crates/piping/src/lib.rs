@@ -40,7 +40,7 @@ use loft_solver::Solver;
 
 pub use self::cuts::{Fittings, with_all_that_cuts, with_their_fittings};
 pub use self::ends::EndView;
-pub use self::flow::{BENT_VALVES, FACING, FACINGS, VALVE_TYPE};
+pub use self::flow::{BENT_VALVES, FACING, FACINGS, VALVE_TYPE, flows_upwards};
 pub use self::geometry::{Area, Line, Point, ROUNDING};
 pub use self::heights::HEIGHTS;
 pub use self::list::problem_part_of;
@@ -53,6 +53,7 @@ pub use self::rows::{AGAINST, Span};
 pub use self::seats::Seat;
 pub use self::shop::{
     Component, Cutting, Derived, FIELD_WELDS, Form, Item, Piece, Port, Spool, Stretch, Weld, Works,
+    cuts_to_adopt, cuts_to_keep, freeze_lacking_cuts,
 };
 pub use self::space::{DEGREE, Run, Spot};
 pub use self::tags::TAGS;
@@ -170,6 +171,9 @@ pub trait ShapePiping<'a> {
     /// Whether it is a flange, or a valve whose pipes are in one line.
     fn is_straight(&self) -> bool;
 
+    /// The type of a valve, in small letters, if it has one.
+    fn valve_type(&self) -> Option<String>;
+
     /// A pipe's start and end, or a fitting itself.
     fn ends(self) -> impl Iterator<Item = EndView<'a>>;
 
@@ -249,6 +253,11 @@ impl<'a> ShapePiping<'a> for ShapeView<'a> {
 
     fn is_straight(&self) -> bool {
         Plant::of(self.layout()).is_straight(self.slot())
+    }
+
+    fn valve_type(&self) -> Option<String> {
+        let given = self.kind().ends_with("valve").then(|| self.attribute(VALVE_TYPE)?.text())??;
+        Some(loft_layout::name_key(given.trim())).filter(|it| !it.is_empty())
     }
 
     fn problems(self, index: &dyn Nearby) -> Vec<Problem> {

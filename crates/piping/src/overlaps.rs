@@ -27,7 +27,6 @@ impl Plant<'_> {
                 let misfit = across.or_else(|| Some((self.pipe_overhung(shape)?, Doubt::Protrusion)));
                 let misfit = misfit.filter(|it| is_new(it.0));
                 found.extend(misfit.and_then(|(pipe, doubt)| self.doubt(shape, pipe, Contact::Doubt(doubt))));
-                found.extend(contacts.iter().filter_map(|&(pipe, contact)| self.recut(shape, pipe, contact)));
                 found.extend(self.pile(shape, self.fitting_overlaps(index, shape, &contacts)));
             }
             None => {}
@@ -101,16 +100,6 @@ impl Plant<'_> {
         let at = self.spot(Part::fitting(fitting));
         (!self.has_broken_check(fitting, pipe))
             .then(|| self.between(ProblemKind::Overlap, &[fitting, pipe], at, message))
-    }
-
-    /// A fitting that is not frozen, and comes off a pipe that is. Its pieces could then change, or have done so.
-    fn recut(self, fitting: u32, pipe: u32, contact: Contact) -> Option<Problem> {
-        let Contact::Joint(span) = contact else { return None };
-        let (own, frozen) = (self.layout.shape_at(fitting)?, self.layout.shape_at(pipe)?);
-        let freeze = frozen.freeze().filter(|_| !own.is_frozen() && self.is_shortened_by(pipe, span))?;
-        let message =
-            format!("{} is not frozen, and cuts {} of {}", own.name(), frozen.name(), freeze.sign());
-        Some(self.between(ProblemKind::Overlap, &[fitting, pipe], self.spot(Part::fitting(fitting)), message))
     }
 
     /// The other fittings that take up some of the same stretch of a pipe's line, unless a broken check says so.

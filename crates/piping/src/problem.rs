@@ -50,7 +50,7 @@ pub enum ProblemKind {
     Joint,
     /// A pipe has no room for its fittings.
     Short,
-    /// A frozen pipe is cut by something that is not frozen.
+    /// A frozen pipe is not cut as it was when it was frozen.
     Recut,
     /// A bound that has been removed is still in the formula that pushes a shape.
     Bound,

@@ -38,16 +38,32 @@ pub(crate) fn apart(from: Spot, to: Spot) -> i64 {
     (norm(offset(from, to).map(|it| 2 * it)) as i64 + 1) / 2
 }
 
-/// How far the last of four places is from the plane of the others. A mirror changes its sign.
-pub(crate) fn handedness([a, b, c, d]: [Spot; 4]) -> i64 {
-    let base = Run([a, b]);
-    let upright = Run([base.at(base.along(c)), c]);
-    if base.length() <= ROUNDING || upright.length() <= ROUNDING {
-        return 0;
+fn cross(one: [i128; 3], other: [i128; 3]) -> [i128; 3] {
+    [[1, 2], [2, 0], [0, 1]].map(|[i, j]| one[i] * other[j] - one[j] * other[i])
+}
+
+/// An origin and three axes at right angles, which are never mirrored.
+#[derive(Clone, Copy)]
+pub(crate) struct Frame {
+    origin: Spot,
+    axes: [Way; 3],
+}
+
+impl Frame {
+    /// From the first place towards the second, with the third in the plane of its first two axes.
+    pub fn through([origin, ahead, aside]: [Spot; 3]) -> Self {
+        let first = Way::of(if origin == ahead { [1, 0, 0] } else { offset(origin, ahead) });
+        let is_off_its_line = Run([origin, ahead]).offset_of(aside) > 0;
+        let across = (0..3).min_by_key(|&axis| first.0[axis].abs());
+        let any = [0, 1, 2].map(|axis| i128::from(Some(axis) == across));
+        let third = Way::of(cross(first.0, if is_off_its_line { offset(origin, aside) } else { any }));
+        Self { origin, axes: [first, Way::of(cross(third.0, first.0)), third] }
     }
-    let [Way(one), Way(other)] = [base, upright].map(|it| it.way(1));
-    let normal = [[1, 2], [2, 0], [0, 1]].map(|[i, j]| (one[i] * other[j] - one[j] * other[i]) / UNIT);
-    rounded(dot(normal, offset(a, d)), UNIT)
+
+    /// Where a place is along its axes.
+    pub fn local(self, spot: Spot) -> Spot {
+        self.axes.map(|axis| rounded(dot(axis.0, offset(self.origin, spot)), UNIT))
+    }
 }
 
 /// A pipe's start and end.
@@ -98,11 +114,7 @@ impl Run {
 
     /// The way to its start, or to its end. It must have a length.
     pub fn way(self, end: usize) -> Way {
-        let run = offset(self.0[1 - end], self.0[end]);
-        let spare_bits = run.iter().map(|it| it.unsigned_abs().leading_zeros()).min().unwrap_or(0) - 67;
-        let run = run.map(|it| it << spare_bits);
-        let length = norm(run).max(1);
-        Way(run.map(|it| it * UNIT / length))
+        Way::of(offset(self.0[1 - end], self.0[end]))
     }
 }
 
@@ -111,6 +123,19 @@ impl Run {
 pub struct Way([i128; 3]);
 
 impl Way {
+    fn of(run: [i128; 3]) -> Self {
+        let spare_bits = run.iter().map(|it| it.unsigned_abs().leading_zeros()).min().unwrap_or(0);
+        let run =
+            run.map(|it| if spare_bits < 67 { it >> (67 - spare_bits) } else { it << (spare_bits - 67) });
+        let length = norm(run).max(1);
+        Self(run.map(|it| it * UNIT / length))
+    }
+
+    /// In ten thousandths.
+    pub(crate) fn roughly(self) -> [i64; 3] {
+        self.0.map(|it| rounded(it * 10_000, UNIT))
+    }
+
     /// Whether the two are less than a right angle apart.
     pub(crate) fn goes_with(self, other: Self) -> bool {
         dot(self.0, other.0) > 0

@@ -21,6 +21,8 @@ pub struct Level(pub u32);
 impl Level {
     /// This release's.
     pub const NEWEST: Self = Self(9);
+    /// The first at which a freeze keeps how its pipes are cut.
+    pub const KEPT_CUTS: Self = Self(9);
     /// The first at which the arbiter rejects the second of two checks that replace one.
     pub const SOLE_SUCCESSORS: Self = Self(8);
     /// The first at which a relay is told that its server's time may be behind.

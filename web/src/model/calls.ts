@@ -41,7 +41,7 @@ export type Found = { name: string, label: string, part: string, bounds: Rect, s
 
 export type FoundThreads = { threads: Array<Thread>, total: number, };
 
-export type Freeze = { identity: string, sign: { name: string, owner: string, note: string }, shapes: number, timeMs: number, isPending: boolean, isThawing: boolean, breach: string | null, query: string, };
+export type Freeze = { identity: string, sign: { name: string, owner: string, note: string }, shapes: number, timeMs: number, isPending: boolean, isThawing: boolean, breach: string | null, caveat: string | null, query: string, };
 
 export type Guide = { from: Point, to: Point, };
 

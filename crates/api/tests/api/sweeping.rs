@@ -31,3 +31,25 @@ async fn a_pin_that_has_lost_its_tie_ends_but_not_while_the_layout_is_archived()
         assert_eq!((edits, loose_pins()), edits_and_pins);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_freeze_from_level_8_is_given_its_cuts_once() {
+    let server = Scripted::default();
+    for edit in [
+        r#"{"op":"create","shape":"P","kind":"pipe","x2":900}"#,
+        r#"{"op":"freeze","freeze":"aft","shapes":["P"]}"#,
+    ] {
+        let (layout, request) = (&mut server.script().layout, loft_formats::parse_edit(edit).unwrap());
+        layout.authoring_at_level(8, |it| it.author(Writer::from_random(2), 1, &request)).unwrap();
+        let verdicts = layout.judge_after(&[]);
+        layout.apply_ruling(&Ruling { verdicts, ..Ruling::default() });
+        layout.solve();
+    }
+    for (is_archived, edits_and_lack) in [(true, (0, true)), (false, (1, false)), (false, (1, false))] {
+        server.script().saves = true;
+        server.script().lines = [loft_wire::ToCopy::CaughtUp].into();
+        Live::new(server.clone()).sweep(&mut Sweeper::default(), is_archived).await.unwrap();
+        let script = server.script();
+        assert_eq!((script.sent.len(), script.layout.freeze("aft").unwrap().lacks_cuts()), edits_and_lack);
+    }
+}

@@ -33,12 +33,25 @@ impl Draft<'_> {
         mends: Option<loft_layout::Id>,
     ) -> Result<(), Refusal> {
         self.solve();
-        let (freeze, mut pinned) = self.layout.raw().survey(shapes, self.context.edit, sign, mends)?;
+        let keeps_cuts = mends.is_none() && self.layout.may_keep_cuts();
+        let cuts = keeps_cuts.then(|| loft_piping::cuts_to_keep(self.layout, shapes, &sign.owner)).flatten();
+        let (freeze, mut pinned) =
+            self.layout.raw().survey(shapes, self.context.edit, sign, mends, cuts.as_ref())?;
         let (raw, all) =
             (self.layout.raw(), shapes.iter().flat_map(|&shape| self.layout.raw().further_attrs(shape)));
         pinned.extend(all.map(|it| it.1).filter(|&attr| raw.solver().written(attr).0 == loft_solver::ABSENT));
         self.expose(&pinned);
         self.push(Op::Freeze(freeze.into()))
+    }
+
+    pub(super) fn keep_cuts(&mut self) -> Result<(), Refusal> {
+        self.solve();
+        let freeze = loft_piping::freeze_lacking_cuts(self.layout).filter(|_| self.layout.may_keep_cuts());
+        let freeze =
+            freeze.ok_or_else(|| Refusal::new(Reason::Unknown, "no freeze can be given its cuts"))?;
+        let part =
+            self.layout.raw().keeping_cuts(freeze.id(), &loft_piping::cuts_to_adopt(self.layout, freeze));
+        self.push(Op::Freeze(part.into()))
     }
 
     fn accepted_freeze(&self, name: &str) -> Result<FreezeView<'_>, Refusal> {

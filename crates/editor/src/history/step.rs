@@ -159,6 +159,7 @@ impl Step {
                 | Request::Gesture(_)
                 | Request::Shift
                 | Request::Loosen
+                | Request::KeepCuts
                 | Request::RecordOrder { .. }
                 | Request::Rank { .. }
                 | Request::TurnOn(_)

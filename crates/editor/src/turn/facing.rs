@@ -1,7 +1,7 @@
 //! Turning a symbol with its shape.
 
 use loft_layout::{ShapeView, Value};
-use loft_piping::ShapePiping;
+use loft_piping::{ShapePiping, flows_upwards};
 use rustc_hash::FxHashSet;
 
 use super::Turn;
@@ -12,7 +12,12 @@ use crate::seat::Seat;
 
 /// The writes that turn a shape's symbol, given its new size. A fitting always says which way it faces. What any other
 /// symbol would do unasked is left unsaid.
-pub fn facing_writes(shape: ShapeView, turn: Turn, size: [i64; 2]) -> Writes {
+pub fn facing_writes(
+    shape: ShapeView,
+    turn: Turn,
+    size: [i64; 2],
+    is_turned: impl Fn(ShapeView) -> bool,
+) -> Writes {
     let (symbol, before) = (Symbol::of(shape.kind()), Pose::of_shape(shape));
     let pose = turn.pose(before);
     let saying = |field, word: &str| {
@@ -23,7 +28,16 @@ pub fn facing_writes(shape: ShapeView, turn: Turn, size: [i64; 2]) -> Writes {
     };
     let is_machine = matches!(symbol, Symbol::Pump | Symbol::Exchanger);
     let facing = match shape.facing() {
-        Some(quarters) => writing(shape, turn.pose(Pose { quarters, ..before }).quarters),
+        Some(quarters) => {
+            let turned = turn.pose(Pose { quarters, ..before }).quarters;
+            // A turn of a riser leaves its flow going up, or down.
+            let mut pipes = pipes_of(shape).peekable();
+            let stands = pipes.peek().is_some()
+                && pipes.all(|it| is_turned(it) && it.run().is_some_and(|it| it.is_riser()));
+            let is_reversed =
+                stands && shape.is_one_way() && flows_upwards(turned) != flows_upwards(quarters);
+            writing(shape, if is_reversed { turned ^ 2 } else { turned })
+        }
         None if is_machine && pose.quarters != before.quarters => {
             let unasked = Pose::of(shape.kind(), size.map(i64::abs), |_| "");
             saying(FACING, if pose.quarters == unasked.quarters { "" } else { pose.facing(symbol) })

@@ -263,8 +263,9 @@ impl Plan {
         values.extend(
             fields.into_iter().map(|(field, value)| (term(shape, field), value.unwrap_or(Value::Absent))),
         );
-        values.extend(facing_writes(shape, self.turn, [numbers[2].1, numbers[3].1]));
-        values.extend(round_write(shape, self.turn, |pipe| self.shapes.contains(&*pipe.name())));
+        let is_turned = |pipe: ShapeView| self.shapes.contains(&*pipe.name());
+        values.extend(facing_writes(shape, self.turn, [numbers[2].1, numbers[3].1], is_turned));
+        values.extend(round_write(shape, self.turn, is_turned));
     }
 
     /// What is wrong with the layout that the edit would leave, if anything is.

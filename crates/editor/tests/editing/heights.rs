@@ -265,3 +265,17 @@ fn a_fitting_with_its_own_height_is_repeated_down_its_falling_pipe() {
     let copy = desk.selected().remove(0);
     assert_eq!(desk.mm([&format!("{copy}.z")]), [700.0]);
 }
+
+#[test]
+fn a_check_valve_on_a_riser_still_flows_upwards_when_all_is_turned() {
+    let mut desk = Desk::new(&[]);
+    desk.edit(json!({"op": "create", "shape": "R", "kind": "pipe", "bore": 50, "z2": 2000}));
+    desk.edit(json!({"op": "create", "shape": "V", "kind": "valve", "x": -135, "y": -90, "w": 270, "h": 180, "z": 500,
+        "facing": "right", "valve_type": "check"}));
+    assert!(desk.define("V.cx = R.x1") && desk.define("V.cy = R.y1"));
+    desk.select(&["R", "V"]);
+    for facing in ["up", "right", "up"] {
+        desk.call("turn", json!({"turn": "clockwise"}));
+        assert_eq!(desk.text("V.facing"), facing);
+    }
+}

@@ -351,5 +351,7 @@ fn a_frozen_pipe_keeps_its_pieces_or_is_listed() {
     );
     let unheard = ben.put("valve", [3000, 0]);
     ana.exchange(&mut ben);
-    assert_eq!(ana.listed()[0]["name"], format!("overlap:{unheard}/{main}"));
+    let recut = ana.listed()[0].clone();
+    assert_eq!(recut["name"], format!("recut:{main}"));
+    assert!(recut.to_string().contains(&unheard), "{recut}");
 }

@@ -70,9 +70,8 @@ fn record(making: &Making, component: &Component, materials: &mut BTreeMap<Strin
         None => "",
     };
     let valve = || {
-        let kind =
-            component.shape().and_then(|it| it.attribute(loft_piping::VALVE_TYPE)?.text()).unwrap_or("");
-        let symbol = VALVES.iter().find(|it| it.0.eq_ignore_ascii_case(kind.trim())).map_or("VV", |it| it.1);
+        let kind = component.shape().and_then(|it| it.valve_type());
+        let symbol = VALVES.iter().find(|it| Some(it.0) == kind.as_deref()).map_or("VV", |it| it.1);
         symbol.to_owned() + component.ports.first().map_or("FL", ends)
     };
     let derived = if let Item::Derived(it) = &component.item { Some(it) } else { None };
@@ -87,7 +86,12 @@ fn record(making: &Making, component: &Component, materials: &mut BTreeMap<Strin
         _ => ("MISC-COMPONENT", None),
     };
     let names = ["END-POINT", "END-POINT", "BRANCH1-POINT", "BRANCH2-POINT"];
-    let ports = names.into_iter().zip(in_order(component));
+    let ports = in_order(component);
+    // 1 is from the first end to the second, and 2 the other way.
+    let flow = component
+        .inlet()
+        .and_then(|inlet| ports.iter().take(2).position(|it| it.at == component.ports[inlet].at));
+    let ports = names.into_iter().zip(ports);
     let record = ports.fold(Record::of(keyword), |record, (name, port)| record.end(name, &port, ends(&port)));
 
     let (row, title) =
@@ -106,6 +110,7 @@ fn record(making: &Making, component: &Component, materials: &mut BTreeMap<Strin
             matches!(keyword, "ELBOW" | "BEND" | "TEE" | "VALVE").then(|| place(component.centre)),
         )
         .maybe("SKEY", symbol)
+        .maybe("FLOW", flow.map(|it| (it + 1).to_string()))
         .maybe("ANGLE", derived.and_then(|it| it.angle()).map(|angle| ((angle + 5) / 10).to_string()))
         .maybe("BEND-RADIUS", radius.map(format_mm))
         .with("ITEM-CODE", &code)

@@ -294,7 +294,7 @@ fn freeze(layout: &mut Layout, query: &str) {
     judge(layout);
 }
 
-fn judge(layout: &mut Layout) {
+pub fn judge(layout: &mut Layout) {
     let verdicts = layout.judge(&[]).unwrap();
     layout.apply_ruling(&Ruling { verdicts, ..Ruling::default() });
     layout.solve();
@@ -380,7 +380,8 @@ fn no_change_of_a_specification_recuts_a_frozen_pipe_without_a_problem() {
     assert!(problems(&layout)[0].starts_with("breach"));
 
     edit(&mut by_ids, json!({"op": "freeze", "freeze": "alone", "shapes": ["C"]}));
-    assert!(problems(&by_ids)[0].contains("is cut by the row of “CS150” for bore 80, which is not frozen"));
+    set(&mut by_ids, json!({"'spec/CS150/80'.spec_stock": 500}));
+    assert!(problems(&by_ids)[0].contains("is cut to 500 and 398 mm, where it was frozen at 900 mm"));
 }
 
 #[test]
@@ -479,7 +480,11 @@ fn in_a_stored_layout_they_count_only_once_they_are_turned_on() {
 
     freeze(&mut frozen, "id = A");
     edit(&mut frozen, json!({"op": "turn_on", "what": "heights"}));
-    assert!(problems(&frozen)[0].contains("heights have been turned on since"), "{:?}", problems(&frozen));
+    assert!(
+        problems(&frozen)[0].contains("is cut to 500 mm, where it was frozen at 400"),
+        "{:?}",
+        problems(&frozen)
+    );
 }
 
 #[test]
@@ -546,9 +551,9 @@ fn a_swap_at_a_straight_weld_that_is_older_than_the_freeze_and_comes_after_it_is
         judge(&mut layout);
         assert_ne!(cuts(&layout)[0], before[0]);
         for listed in [problems(&layout), problems(&Layout::load(&layout.snapshot()).unwrap())] {
-            assert!(listed.len() == 1 && listed[0].contains("has been joined to N since"), "{listed:?}");
+            assert!(listed.len() == 1 && listed[0].contains("where it was frozen at"), "{listed:?}");
         }
-        edit(&mut layout, json!({"op": "freeze", "freeze": "again", "shapes": ["A"]}));
+        super::recuts::freeze_as(&mut layout, "again", "ann", "id = A");
         judge(&mut layout);
         assert_eq!(problems(&layout), NOTHING);
     }
@@ -567,8 +572,8 @@ fn a_frozen_pipe_that_gains_or_loses_its_half_of_a_straight_weld_is_a_problem() 
         join(&mut layout, !is_pipe);
         let listed = problems(&layout);
         assert_ne!(cuts(&layout)[0], before[0]);
-        assert!(listed.len() == 1 && listed[0].contains("has been joined to N since"), "{listed:?}");
-        edit(&mut layout, json!({"op": "freeze", "freeze": "again", "shapes": ["A"]}));
+        assert!(listed.len() == 1 && listed[0].contains("where it was frozen at"), "{listed:?}");
+        super::recuts::freeze_as(&mut layout, "again", "ann", "id = A");
         judge(&mut layout);
         assert_eq!(problems(&layout), NOTHING);
     }

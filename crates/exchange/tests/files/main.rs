@@ -9,9 +9,11 @@ mod dxf;
 mod exports;
 mod fabrication;
 mod lists;
+mod recuts;
 mod revisions;
 mod round_trips;
 mod routes;
+mod shop_seeds;
 mod spools;
 mod symbols;
 

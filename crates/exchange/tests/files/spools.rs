@@ -120,7 +120,7 @@ fn a_spool_is_made_again_only_if_the_old_one_cannot_serve() {
 }
 
 /// Each record's keyword, and its lines.
-fn records(file: &str) -> Vec<(&str, Vec<&str>)> {
+pub fn records(file: &str) -> Vec<(&str, Vec<&str>)> {
     let mut records = Vec::<(_, Vec<_>)>::new();
     for line in file.lines() {
         match line.strip_prefix("    ") {
@@ -199,4 +199,81 @@ fn the_spools_of_a_line_go_by_its_tag_and_keep_their_names() {
     set(&mut new, json!({"P1.field_welds": 600}));
     assert_eq!(remade(&old, &new).len(), 2);
     assert!(names(&old).iter().all(|it| names(&new).contains(it)));
+}
+
+#[test]
+fn a_spool_whose_elbow_or_tee_is_rolled_is_made_again() {
+    // Each leg is 5,900 long, to the micrometre.
+    let fall = |layout: &Layout, leg: &str, degrees: f64| {
+        let (mut layout, (sine, cosine)) = (layout.clone(), degrees.to_radians().sin_cos());
+        let [y, z] = [cosine, -sine].map(|it| (5_900_000.0 * it).round() / 1000.0);
+        set(&mut layout, json!({format!("{leg}.y2"): y, format!("{leg}.z2"): z}));
+        layout
+    };
+    let main = ([0, 0, 0], [5700, 0, 0], 50);
+    for x in [5700, 2000] {
+        let mut old = piping(&[main, ([0, 0, 0], [0, 5900, 0], 50), ([x, 0, 0], [x, 5900, 0], 50)]);
+        set(&mut old, json!({"B.field_welds": 0, "C.field_welds": 0}));
+        for degrees in [0.1, 5.0, 45.0] {
+            let new = fall(&old, "C", degrees);
+            assert_eq!([remade(&old, &new), remade(&new, &old)], [["A/1"]; 2], "{x} {degrees}");
+            assert_eq!(remade(&old, &fall(&new, "B", degrees)), [""; 0], "all is rolled by {degrees}");
+        }
+    }
+}
+
+#[test]
+fn a_spool_serves_whichever_way_its_pipes_are_drawn() {
+    let [old, new] = [[0, 2000], [2000, 0]]
+        .map(|[from, to]| piping(&[([from, 0, 0], [to, 0, 0], 50), ([2000, 0, 0], [2000, 700, 0], 50)]));
+    assert_eq!(remade(&old, &new), [""; 0]);
+}
+
+#[test]
+fn a_welded_valve_has_its_type_and_its_way_of_flow_on_every_paper() {
+    let riser = ([0, 0, 0], [0, 0, 2000], 50);
+    for (pipe, x, more) in [(MAIN, 300, json!({})), (riser, -135, json!({"V.z": 435}))] {
+        let with = |kind: &str, facing: &str| {
+            let mut layout = piping(&[pipe]);
+            put(&mut layout, "V", "valve", [x, 270]);
+            set(&mut layout, json!({"V.valve_type": kind, "V.facing": facing}));
+            set(&mut layout, more.clone());
+            layout
+        };
+        let [check, reversed, gate] = [with("check", "right"), with("check", "left"), with("gate", "right")];
+        for other in [&reversed, &gate] {
+            assert_eq!(remade(&check, other), ["A/1"]);
+            let [old, new] = [&check, other].map(|it| export_bytes(it, Format::Spools, None));
+            assert!(old != new);
+        }
+        assert_eq!(remade(&gate, &with(" Gate", "left")), [""; 0]);
+        let flow = |layout: &Layout| {
+            let file = export(layout, Format::Pcf, None);
+            let (_, valve) = records(&file).into_iter().find(|it| it.0 == "VALVE").unwrap();
+            assert!(valve[0].contains(" 300 "), "{valve:?}");
+            valve.iter().find_map(|it| it.strip_prefix("FLOW ")).map(String::from)
+        };
+        assert_eq!([&check, &reversed, &gate].map(flow), [Some("1".into()), Some("2".into()), None]);
+    }
+}
+
+#[test]
+fn a_spool_that_is_the_same_from_both_ends_serves_with_its_valve_reversed() {
+    let [old, new] = ["right", "left"].map(|facing| {
+        let mut layout = piping(&[MAIN]);
+        put(&mut layout, "V", "valve", [865, 270]);
+        set(&mut layout, json!({"V.valve_type": "check", "V.facing": facing}));
+        layout
+    });
+    assert_eq!(remade(&old, &new), [""; 0]);
+}
+
+#[test]
+fn a_spool_whose_end_is_cut_askew_another_way_is_made_again() {
+    let [left, right] = [40, -40].map(|y| {
+        let mut layout = piping(&[MAIN, ([0, 0, 0], [0, 500, 0], 50), ([2000, 0, 0], [3000, y, 0], 50)]);
+        set(&mut layout, json!({"A.field_welds": 2000}));
+        layout
+    });
+    assert_eq!(remade(&left, &right), ["A/1"]);
 }

@@ -6,6 +6,7 @@ use loft_solver::Con;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
+use super::Cuts;
 use crate::columns::{Column, Dictionary, Reader};
 use crate::edit::{is_name, require};
 use crate::envelope::{Stored, Unpacked, pack};
@@ -13,7 +14,7 @@ use crate::{DecodeError, Id, Layout, Template, is_reserved};
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Blueprint {
-    /// The frozen shapes' origins, ids and kinds.
+    /// The frozen shapes' origins, ids and kinds. From level 9 the freeze's [`Cuts`] follow the kinds, where 0.6.0 reads no further.
     shapes: [Vec<u8>; 3],
     /// Their ties' ids, templates, shapes and gaps.
     ties: [Vec<u8>; 4],
@@ -46,7 +47,7 @@ pub struct OriginalTie {
 }
 
 impl Blueprint {
-    pub fn of(layout: &Layout, frozen: &[u32]) -> Self {
+    pub fn of(layout: &Layout, frozen: &[u32], cuts: Option<&Cuts>) -> Self {
         let origin = |shape| layout.shapes.lines.origin_of(layout.shapes.id(shape));
         let (mut shapes, mut writers, mut kinds) =
             (<[Column; 3]>::default(), Dictionary::new(), Dictionary::new());
@@ -55,6 +56,7 @@ impl Blueprint {
             shapes[1].put_str(layout.shapes.given_name(shape));
             kinds.put(&mut shapes[2], layout.shapes.kind(shape), layout.shapes.kind(shape));
         }
+        cuts.into_iter().for_each(|it| shapes[2].put(it));
 
         let (mut ties, mut writers, mut templates) =
             (<[Column; 4]>::default(), Dictionary::new(), Dictionary::new());
@@ -99,6 +101,16 @@ impl Blueprint {
             }
             columns.iter_mut().for_each(|column| column.rest = &[]);
             Ok(found)
+        })
+    }
+
+    /// Whether any of so many frozen shapes is a pipe, and the cuts, if it has them.
+    pub fn cuts(&self, frozen: usize) -> Result<(bool, Option<Cuts>), DecodeError> {
+        unpack(&self.shapes[2..])?.read(|columns| {
+            let mut kinds = Vec::<&str>::new();
+            (0..frozen).try_for_each(|_| columns[0].take_listed(&mut kinds, checked_name).map(drop))?;
+            let cuts = if columns[0].rest.is_empty() { None } else { Some(columns[0].take()?) };
+            Ok((kinds.contains(&crate::raw::PIPE_KIND), cuts))
         })
     }
 

@@ -81,7 +81,7 @@ impl Layout {
             shapes: by_shape().map(|it| Ref::new(self.shapes.id(self.solver.owner(it[0].0)), edit)).collect(),
             frozen: 0,
             pins: Pins::of(self, by_shape()),
-            blueprint: Blueprint::of(self, &[]),
+            blueprint: Blueprint::of(self, &[], None),
         }
     }
 
@@ -136,7 +136,7 @@ impl Layout {
             let is_left_out =
                 |thaw: &super::Thaw| Some(thaw.freeze()) == part.mends() && thaw.ended().all(|it| it != id);
             let whole = part.mends().and_then(|it| self.freeze_with(it)).filter(|it| !it.is_pending());
-            if !whole.is_some_and(|it| self.is_wholly_sound(it.id()))
+            if !whole.is_some_and(|it| part.only_keeps_cuts() || self.is_wholly_sound(it.id()))
                 || self.freezes.thaws.values().any(|it| is_left_out(it))
             {
                 let rejection = Rejection::blameless(id, part.sign.name.clone(), Reason::Conflict);

@@ -9,6 +9,7 @@
 //! | module | job |
 //! |---|---|
 //! | `op`, `blueprint`, `stored` | what edits, snapshots and patches carry |
+//! | `cuts` | how its pipes were cut |
 //! | `survey` | choosing the pins |
 //! | `barring` | keeping out a pending definition that would move something frozen |
 //! | `loosening` | ending the pins of inputs whose ties are gone |
@@ -18,6 +19,7 @@
 mod barring;
 mod blueprint;
 mod breach;
+mod cuts;
 mod loosening;
 mod op;
 pub(crate) mod stored;
@@ -35,6 +37,7 @@ use smallvec::SmallVec;
 
 pub use self::blueprint::{Original, OriginalTie};
 pub use self::breach::{Breach, Damage, Missing};
+pub use self::cuts::{Cuts, KeptCut};
 pub use self::op::{Freeze, MAX_NOTE_BYTES, MAX_PINS, Sign, Thaw};
 pub use self::view::FreezeView;
 use crate::edit::PARTS_PER_OP;
@@ -74,6 +77,9 @@ struct Held {
     /// Its blueprint's [border](blueprint::Blueprint::border), once that has been read.
     #[serde(skip)]
     border: Arc<OnceLock<FxHashSet<[Id; 2]>>>,
+    /// The same for its cuts.
+    #[serde(skip)]
+    kept: Arc<OnceLock<cuts::Kept>>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -155,6 +161,7 @@ impl Layout {
             shared: Vec::new(),
             disputed: BTreeMap::new(),
             border: Arc::default(),
+            kept: Arc::default(),
         };
         self.freezes.all.entry(id).or_insert(held);
         self.end_pins(id);
@@ -243,7 +250,7 @@ impl Layout {
 
     /// Sets a freeze's pins, once those of all before it are set.
     fn set_pins(&mut self, id: Id) {
-        let Held { freeze, tier, border, .. } = self.freezes.all[&id].clone();
+        let Held { freeze, tier, border, kept, .. } = self.freezes.all[&id].clone();
         let tier = tier.unwrap_or(Tier(self.freezes.next_tier));
         self.freezes.next_tier = self.freezes.next_tier.max(tier.0 + 1);
         self.freezes.tiers.insert(tier, id);
@@ -298,7 +305,8 @@ impl Layout {
         let frozen =
             |shape: &Id| freeze.frozen().binary_search_by_key(shape, |it| it.resolve(id.with_part(0)));
         disputed.retain(|shape, _| frozen(shape).is_ok());
-        let held = Held { freeze, tier: Some(tier), is_stale: false, under, gone, shared, disputed, border };
+        let held =
+            Held { freeze, tier: Some(tier), is_stale: false, under, gone, shared, disputed, border, kept };
         self.freezes.all.insert(id, held);
     }
 

@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 
 use super::blueprint::Blueprint;
 use super::op::Pins;
-use super::{Freeze, MAX_PINS, Sign};
+use super::{Cuts, Freeze, MAX_PINS, Sign};
 use crate::{Id, Layout, Priority, Reason, Ref, Refusal};
 
 struct Survey<'a> {
@@ -108,6 +108,7 @@ impl Layout {
         edit: Priority,
         sign: Sign,
         mends: Option<Id>,
+        cuts: Option<&Cuts>,
     ) -> Result<(Freeze, Vec<Attr>), Refusal> {
         let (solver, none) = (&self.solver, FixedBitSet::with_capacity(self.solver.attribute_slots()));
         let mut survey = Survey {
@@ -135,7 +136,7 @@ impl Layout {
             survey.follow_up(pin);
         }
 
-        let (frozen, blueprint) = (shapes.len(), Blueprint::of(self, &shapes));
+        let (frozen, blueprint) = (shapes.len(), Blueprint::of(self, &shapes, cuts));
         let mut by_shape = FxHashMap::from_iter(shapes.iter().map(|&shape| (shape, Vec::new())));
         let pins = survey.order.iter().filter(|it| !it.is_cell() || survey.is_pinned.contains(it.index()));
         for (&attr, place) in pins.zip(0..) {

@@ -82,6 +82,14 @@ impl<'a> FreezeView<'a> {
         self.freeze.freezes(self.id, shape)
     }
 
+    /// The same, or a mending has brought it back.
+    pub fn has(&self, shape: ShapeView) -> bool {
+        let freezes = &self.layout.freezes;
+        let mut parts = freezes.parts_of(self.id);
+        self.was_made_of(shape.id())
+            || shape.id() != shape.origin() && parts.any(|it| freezes.all[&it].freeze.freezes(it, shape.id()))
+    }
+
     /// Whether its author saw a constraint between one of those and a shape that is none of them.
     pub fn saw_tie_between(&self, own: ShapeView, other: ShapeView) -> bool {
         // A modified client's blueprint may be unreadable, and then vouches for nothing.

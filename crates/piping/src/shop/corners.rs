@@ -213,6 +213,7 @@ impl<'a> Cutter<'a, '_> {
             span = span.map(|at| at - 1);
         }
         let is_in_line = matches!(form, Form::Weld | Form::Reducer { .. });
+        self.legs.extend(legs.iter().filter(|_| !is_in_line || skew != 0).map(|leg| (along, leg.way)));
         if !is_in_line {
             span = [0, 1].map(|side| if sides[side] { span[side] } else { along });
         }

@@ -8,7 +8,7 @@ use crate::geometry::ROUNDING;
 use crate::memo::recall;
 use crate::nearby::Nearby;
 use crate::seats::{Seat, centred};
-use crate::space::Run;
+use crate::space::{Run, Way};
 use crate::spec::{Row, Size, spec_of};
 use crate::{Plant, Problem, ProblemKind};
 
@@ -81,6 +81,7 @@ pub(super) struct Cutter<'a, 'i> {
     pub row: Row<'a>,
     pub inputs: Vec<u32>,
     pub sequels: Vec<u32>,
+    pub legs: Vec<(i64, Way)>,
     /// From its start on.
     field_welds: Vec<i64>,
 }
@@ -103,14 +104,15 @@ impl<'a> Plant<'a> {
             row,
             inputs: vec![row.shape.slot()],
             sequels: Vec::new(),
+            legs: Vec::new(),
             field_welds,
         };
         let stretches = if run.length() == 0 { Vec::new() } else { cutter.stretches(&seats)? };
-        let Cutter { mut inputs, sequels, .. } = cutter;
+        let Cutter { mut inputs, sequels, legs, .. } = cutter;
         inputs.sort_unstable_by_key(|&it| self.raw().shape_id(it));
         inputs.dedup();
         inputs.retain(|&it| it != pipe);
-        Ok(Cutting { run, row: Some(row), stretches, inputs, sequels })
+        Ok(Cutting { run, row: Some(row), stretches, inputs, sequels, legs })
     }
 
     fn field_welds(self, pipe: u32, length: i64) -> Result<Vec<i64>, Fault> {

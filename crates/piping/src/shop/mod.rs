@@ -6,6 +6,9 @@
 
 mod corners;
 mod cutter;
+mod frozen;
+mod likeness;
+mod older_freezes;
 mod placed;
 mod problems;
 mod spools;
@@ -13,14 +16,16 @@ mod works;
 
 use std::borrow::Cow;
 
-use loft_layout::format_mm;
+use loft_layout::{ShapeView, format_mm};
 
 pub use self::cutter::FIELD_WELDS;
 pub(crate) use self::cutter::WIDEST_GASKET;
+pub use self::frozen::cuts_to_keep;
+pub use self::older_freezes::{cuts_to_adopt, freeze_lacking_cuts};
 pub use self::spools::Spool;
 pub use self::works::{Component, Port, Weld, Works};
 use crate::seats::Seat;
-use crate::space::{Run, Spot};
+use crate::space::{Run, Spot, Way};
 use crate::spec::{Code, Row};
 
 /// A shorter gap beside a fitting is no piece. Symbols that touch on a slope leave one.
@@ -36,8 +41,10 @@ pub struct Cutting<'a> {
     pub stretches: Vec<Stretch<'a>>,
     /// With a specification, the slots of the other shapes that decide it: rows, fittings, and the pipes that it shares a fitting with.
     pub inputs: Vec<u32>,
-    /// Those of the pipes that are welded straight to it.
+    /// Those of the pipes that are welded straight to it, or to the face of its last flange.
     pub sequels: Vec<u32>,
+    /// Where along it there is a turn or a branch, with each way out of that.
+    legs: Vec<(i64, Way)>,
 }
 
 /// One thing along a pipe.
@@ -158,6 +165,12 @@ impl<'a> Item<'a> {
     }
 }
 
+/// The part number of a pipe or of a drawn fitting: its own, or else its row's, or nothing.
+fn part_of<'a>(shape: Option<ShapeView<'a>>, row: Option<Row<'a>>) -> &'a str {
+    let own = shape.and_then(|it| it.attribute("part")?.text()).filter(|it| !it.trim().is_empty());
+    own.or_else(|| Some(row?.code(Code::of(shape?.kind())?))).unwrap_or("")
+}
+
 /// A stretch of bare pipe.
 pub struct Piece<'a> {
     /// In micrometres.
@@ -199,6 +212,6 @@ impl<'a> Cutting<'a> {
             }
         }
         stretches.extend(piece([reached, length]));
-        Some(Self { run, row: None, stretches, inputs: Vec::new(), sequels: Vec::new() })
+        Some(Self { run, row: None, stretches, inputs: Vec::new(), sequels: Vec::new(), legs: Vec::new() })
     }
 }

@@ -12,7 +12,7 @@ use crate::joints::Part;
 use crate::seats::{Berth, Seat, centred};
 use crate::space::Way;
 use crate::spec::Size;
-use crate::{Plant, ProblemKind};
+use crate::{Plant, ProblemKind, ShapePiping};
 
 impl Plant<'_> {
     /// The pipe whose row a fitting is of: a tee's largest, or else the one that it is on. The oldest breaks a tie.
@@ -38,6 +38,7 @@ impl<'a> Cutter<'a, '_> {
             return Ok(block(None, berth.span, Side::Plain));
         }
         let legs = self.legs_of(seat, fitting.slot(), middle)?;
+        self.legs.extend(legs.iter().filter(|_| !fitting.is_straight()).map(|leg| (middle, leg.way)));
         if fitting.kind() == "tee" {
             let pipes = Vec::from_iter(seat.berths.iter().map(|it| it.0));
             let (row, _) = self.largest(middle, &pipes)?;
@@ -132,7 +133,12 @@ impl<'a> Cutter<'a, '_> {
                         })
                     }
                     [leg] if leg.pipe == pipe => {}
-                    _ => is_flush = false,
+                    ref onward => {
+                        self.sequels.extend(
+                            onward.iter().map(|leg| leg.pipe).filter(|&it| is_flush && it != self.pipe),
+                        );
+                        is_flush = false;
+                    }
                 }
                 self.inputs.extend(against);
                 faces.extend((against.is_some() || is_flush).then(|| run.way(side)));

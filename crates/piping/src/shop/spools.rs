@@ -6,15 +6,14 @@
 use loft_layout::ShapeView;
 use petgraph::unionfind::UnionFind;
 
+use super::Item;
+use super::likeness::SLACK;
 use super::works::{Component, Weld, Works};
-use super::{Form, Item};
-use crate::space::{Spot, apart, handedness};
-use crate::spec::{Code, Size};
+use crate::ShapePiping;
+use crate::flow::along_flow;
+use crate::space::apart;
+use crate::spec::Size;
 use crate::tags::stated_tag;
-use crate::{ROUNDING, ShapePiping};
-
-/// How far a point of a spool may be from where it was, once that has been moved and turned.
-const SLACK: i64 = 5 * ROUNDING;
 
 /// Components that the shop welds together.
 pub struct Spool {
@@ -71,18 +70,14 @@ impl<'a> Component<'a> {
         if let Item::Derived(it) = &self.item {
             return it.part();
         }
-        let own = self.shape().and_then(|it| it.attribute("part")?.text()).filter(|it| !it.trim().is_empty());
-        own.or_else(|| Some(self.own_row()?.code(Code::of(self.kind())?))).unwrap_or("")
+        super::part_of(self.shape(), self.own_row())
     }
 
-    /// What the shop needs to know of it, but for its place.
-    fn description(&self) -> (&str, &str, Option<(&str, i64)>, Option<Form>) {
-        let form = match &self.item {
-            // Its angle shows in its place, to within the slack.
-            Item::Derived(it) if !matches!(it.form, Form::Bend { .. }) => Some(it.form),
-            _ => None,
-        };
-        (self.kind(), self.part(), self.own_row().map(|it| (it.spec, it.bore)), form)
+    /// The place of the port that the flow enters by, if it is a valve that must be fitted one way round.
+    pub fn inlet(&self) -> Option<usize> {
+        let flow = self.shape().filter(|it| it.kind().ends_with("valve") && it.is_one_way())?.facing()?;
+        let downstream = |at: &usize| along_flow(flow, [self.centre, self.ports[*at].at]);
+        (0..self.ports.len()).min_by_key(downstream)
     }
 }
 
@@ -182,34 +177,5 @@ impl<'a> Works<'a> {
         welds.sort_unstable();
         welds.dedup();
         welds
-    }
-
-    fn points_of(&self, spool: &Spool) -> Vec<Spot> {
-        self.parts_of(spool).flat_map(|it| it.ports.iter().map(|port| port.at).chain([it.centre])).collect()
-    }
-
-    /// Whether a spool can serve as one of another layout: it has the same parts, and has only been moved or turned.
-    pub fn serves_as(&self, own: &Spool, others: &Works, other: &Spool) -> bool {
-        let points = [self.points_of(own), others.points_of(other)];
-        let descriptions = self.parts_of(own).map(Component::description);
-        if points[0].len() != points[1].len()
-            || !descriptions.eq(others.parts_of(other).map(Component::description))
-        {
-            return false;
-        }
-        // A point is fixed by its distances from four that are well spread.
-        let at = |place: usize| points[0][place];
-        let furthest =
-            |from: &dyn Fn(Spot) -> i128| (0..points[0].len()).max_by_key(|&it| from(at(it))).unwrap_or(0);
-        let a = furthest(&|it| apart(it, at(0)).into());
-        let b = furthest(&|it| apart(it, at(a)).into());
-        let c = furthest(&|it| crate::Run([at(a), at(b)]).offset_of(it).into());
-        let d = furthest(&|it| handedness([at(a), at(b), at(c), it]).abs().into());
-        let [old, new] = points.each_ref().map(|points| handedness([a, b, c, d].map(|it| points[it])));
-        let is_kept = |from: usize, to: usize| {
-            (apart(points[0][from], points[0][to]) - apart(points[1][from], points[1][to])).abs() <= SLACK
-        };
-        (old - new).abs() <= 4 * SLACK
-            && (0..points[0].len()).all(|point| [a, b, c, d].iter().all(|&it| is_kept(it, point)))
     }
 }

@@ -109,6 +109,7 @@ export function showFreezes(): void {
     };
     const words = describe(freeze, `${count(freeze.shapes, "shape")}, frozen`);
     if (freeze.breach) words.append(h("p", { class: "error" }, freeze.breach));
+    if (freeze.caveat) words.append(h("p", { class: "note" }, `${freeze.caveat}.`));
     return h(
       "li",
       { class: "frozen", testid: "freeze" },

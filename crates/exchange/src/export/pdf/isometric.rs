@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use loft_layout::format_mm;
-use loft_piping::{Component, Run, Spool, Spot, Works};
+use loft_piping::{Component, Port, Run, Spool, Spot, Works};
 
 use super::figures::DIMENSION_INK as INK;
 use super::pen::{Pen, fill, line, rounded, stroke};
+use super::rings::{self, Arm};
 use crate::export::sheet::{Colour, mm};
 use crate::export::symbols::Point;
 
@@ -15,6 +16,8 @@ const PIPE_WEIGHT: f64 = 0.7;
 const THIN: f64 = 0.15;
 /// From a fitting's middle to its end, before the picture is fitted to its frame.
 const FITTING: f64 = 6.0;
+/// How readily a fitting is stretched to close a ring, beside a piece.
+const FITTING_GIVE: f64 = 0.02;
 const MOST_ZOOM: f64 = 2.2;
 const DIMENSION_GAP: f64 = 9.0;
 const BALLOON: f64 = 2.4;
@@ -52,28 +55,8 @@ pub struct Isometric<'a> {
 
 impl<'a> Isometric<'a> {
     pub fn new(works: &'a Works<'a>, spool: &Spool, [low, high]: [Point; 2]) -> Self {
-        let arms = |it: &Component| {
-            let arm = match it.kind() {
-                "pipe" => FITTING + mm(it.length).sqrt() * 0.4,
-                "flange" | "reducer" => FITTING / 2.0,
-                _ => FITTING,
-            };
-            Vec::from_iter(it.ports.iter().map(|port| projected(it.centre, port.at).map(|at| at * arm)))
-        };
-        let (mut picture, mut next) =
-            (Self { works, places: BTreeMap::new() }, vec![(spool.components[0], None, [0.0; 2])]);
-        while let Some((at, port, place)) = next.pop() {
-            if picture.places.contains_key(&at) {
-                continue;
-            }
-            let arms = arms(&works.components[at]);
-            let middle = port.map_or(place, |port: usize| plus(place, arms[port], -1.0));
-            let ports = Vec::from_iter(arms.iter().map(|&arm| plus(middle, arm, 1.0)));
-            let onward =
-                |(port, &place)| picture.across(at, port).map(|(other, port)| (other, Some(port), place));
-            next.extend(ports.iter().enumerate().filter_map(onward));
-            picture.places.insert(at, (middle, ports));
-        }
+        let mut picture = Self { works, places: BTreeMap::new() };
+        picture.lay_out(spool);
         let all = Vec::from_iter(picture.places.values().flat_map(|it| it.1.iter().copied().chain([it.0])));
         let [from, to] = [f64::min, f64::max]
             .map(|pick| [0, 1].map(|axis| all.iter().map(|it| it[axis]).reduce(pick).unwrap_or(0.0)));
@@ -85,6 +68,67 @@ impl<'a> Isometric<'a> {
                 [0, 1].map(|it| low[it].midpoint(high[it]) + (point[it] - from[it].midpoint(to[it])) * zoom);
         }
         picture
+    }
+
+    fn arm(&self, component: &Component, port: &Port) -> Arm {
+        let (length, give) = match component.kind() {
+            "pipe" => (FITTING + mm(component.length).sqrt() * 0.4, 1.0),
+            "flange" | "reducer" => (FITTING / 2.0, FITTING_GIVE),
+            _ => (FITTING, FITTING_GIVE),
+        };
+        let span = |from, to| mm(Run([from, to]).length());
+        let sides = port.weld.into_iter().flat_map(|it| &self.works.welds[it].sides);
+        let gap: f64 = sides.map(|it| span(port.at, self.works.components[it.0].ports[it.1].at)).sum();
+        let (way, true_length) =
+            (projected(component.centre, port.at), span(component.centre, port.at) + gap / 2.0);
+        Arm { way, length, least: length.min(FITTING) * 0.8, true_length, give }
+    }
+
+    /// Places each component against one that it is welded to.
+    fn lay_out(&mut self, spool: &Spool) {
+        let (mut arms, mut firsts) = (Vec::new(), BTreeMap::new());
+        for (&at, component) in spool.components.iter().zip(self.works.parts_of(spool)) {
+            firsts.insert(at, arms.len());
+            arms.extend(component.ports.iter().map(|port| self.arm(component, port)));
+        }
+        let arm_of = |(at, port): (usize, usize)| firsts[&at] + port;
+        let sides_of = |at: usize| (0..self.works.components[at].ports.len()).map(move |port| (at, port));
+        // For each component but the first, the joint that leads to it: the other's side, and its own.
+        let (mut order, mut entries) =
+            (vec![spool.components[0]], BTreeMap::from([(spool.components[0], None)]));
+        for next in 0..spool.components.len() {
+            for side in order.get(next).copied().into_iter().flat_map(sides_of) {
+                if let Some(other) = self.across(side.0, side.1).filter(|it| !entries.contains_key(&it.0)) {
+                    entries.insert(other.0, Some([side, other]));
+                    order.push(other.0);
+                }
+            }
+        }
+        let steps = |[from, to]: [(usize, usize); 2]| [(arm_of(from), 1.0), (arm_of(to), -1.0)];
+        let way_to = |at: usize| std::iter::successors(entries[&at], |it| entries[&it[0].0]).flat_map(steps);
+        let ring = |side: (usize, usize)| {
+            let port = self.works.components[side.0].ports[side.1];
+            let next = port.next.filter(|&it| it > side.0 && entries.contains_key(&it))?;
+            let faces = |it: &Port| it.next == Some(side.0) && it.weld == port.weld;
+            let other = (next, self.works.components[next].ports.iter().position(faces)?);
+            (entries[&next] != Some([side, other]) && entries[&side.0] != Some([other, side]))
+                .then_some(())?;
+            let mut signs = BTreeMap::<usize, f64>::new();
+            let back = way_to(next).map(|(arm, sign)| (arm, -sign));
+            way_to(side.0)
+                .chain(steps([side, other]))
+                .chain(back)
+                .for_each(|it| *signs.entry(it.0).or_default() += it.1);
+            Some(Vec::from_iter(signs.into_iter().filter(|it| it.1.abs() > 0.5)))
+        };
+        rings::close(&mut arms, &Vec::from_iter(order.iter().flat_map(|&at| sides_of(at)).filter_map(ring)));
+        let step =
+            |from, side, sign: f64| plus(from, arms[arm_of(side)].way, sign * arms[arm_of(side)].length);
+        for at in order {
+            let middle =
+                entries[&at].map_or([0.0; 2], |[from, to]| step(self.places[&from.0].1[from.1], to, -1.0));
+            self.places.insert(at, (middle, sides_of(at).map(|side| step(middle, side, 1.0)).collect()));
+        }
     }
 
     /// The component and its port that the shop welds to a port.
@@ -161,6 +205,14 @@ impl<'a> Isometric<'a> {
         }
     }
 
+    /// The way of the flow, beside a valve's middle.
+    fn arrow(pen: &mut Pen, middle: Point, way: Point) {
+        let at = |along, across: f64| plus(plus(middle, way, along), aside(way), 5.0 + across);
+        pen.rule(line(&[at(-4.0, 0.0), at(2.0, 0.0)]), 0.4);
+        let head = super::pen::polygon(&[at(4.5, 0.0), at(1.5, 1.1), at(1.5, -1.1)]);
+        pen.draw(head, Some(fill(Colour::BLACK, 1.0)), None);
+    }
+
     fn symbol(&self, pen: &mut Pen, at: usize) {
         let (component, (middle, ports)) = (&self.works.components[at], &self.places[&at]);
         let wide = |port: usize, half: f64| {
@@ -169,6 +221,9 @@ impl<'a> Isometric<'a> {
         let widest = (0..ports.len())
             .max_by_key(|&it| (component.ports[it].bore, self.across(at, it).is_none()))
             .unwrap_or(0);
+        if let Some(inlet) = component.inlet() {
+            Self::arrow(pen, *middle, unit(ports[inlet], *middle));
+        }
         let outline = match (component.kind(), ports.len()) {
             ("reducer", 2) => [wide(widest, 2.2), wide(1 - widest, -0.9)].concat(),
             ("flange", 2) => [wide(widest, 1.6), wide(1 - widest, -0.5)].concat(),
@@ -230,6 +285,52 @@ impl<'a> Isometric<'a> {
             let way = projected([0; 3], to.map(|it| it * 1000));
             pen.rule(line(&[at, plus(at, way, 10.0)]), 0.25);
             pen.write(name, plus(at, way, 12.5), FONT, Colour::BLACK);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use loft_authoring::Authoring;
+    use loft_layout::{Layout, Writer};
+    use serde_json::json;
+
+    use super::*;
+    use crate::spools::Making;
+
+    #[test]
+    fn the_two_sides_of_every_weld_of_a_bypass_are_drawn_at_one_place() {
+        let pipe = |name, [x1, y1, x2, y2]: [i64; 4]| json!({"op": "create", "shape": name, "kind": "pipe", "spec": "S", "bore": 50, "x1": x1, "y1": y1, "x2": x2, "y2": y2});
+        let mut edits = vec![
+            json!({"op": "create", "shape": "spec/S/50", "kind": "spec_row", "spec_gap": 2, "spec_tee": 64, "spec_elbow90": 76}),
+            json!({"op": "create", "shape": "V", "kind": "valve", "x": 700, "y": -90, "w": 270, "h": 180}),
+            pipe("P", [0, 0, 2400, 0]),
+            pipe("A", [400, 0, 400, 600]),
+            pipe("B", [400, 600, 2000, 600]),
+            pipe("C", [2000, 600, 2000, 0]),
+        ];
+        let ties = [
+            "V.cy = P.y1",
+            "A.y1 = P.y1",
+            "B.x1 = A.x2",
+            "B.y1 = A.y2",
+            "C.x1 = B.x2",
+            "C.y1 = B.y2",
+            "C.y2 = P.y2",
+        ];
+        edits.extend(
+            ties.iter()
+                .zip(1..)
+                .map(|(eq, it)| json!({"op": "define", "constraint": format!("c{it}"), "eq": eq})),
+        );
+        let (mut layout, batch) = (Layout::new(), json!({"op": "batch", "edits": edits}).to_string());
+        layout.author(Writer::from_random(1), 0, &loft_formats::parse_edit(&batch).unwrap()).unwrap();
+        let works = Making::of(&layout, layout.shapes(), &[]).works;
+        assert_eq!((works.spools.len(), works.welds.len()), (1, 12));
+        let picture = Isometric::new(&works, &works.spools[0], [[0.0; 2], [250.0, 280.0]]);
+        for weld in &works.welds {
+            let [one, other] = [0, 1].map(|side| picture.places[&weld.sides[side].0].1[weld.sides[side].1]);
+            assert!((one[0] - other[0]).hypot(one[1] - other[1]) < 0.01, "{one:?} {other:?}");
         }
     }
 }

@@ -5,6 +5,7 @@ mod figures;
 mod isometric;
 mod lettering;
 mod pen;
+mod rings;
 pub mod spools;
 pub mod tiles;
 

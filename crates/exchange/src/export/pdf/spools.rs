@@ -46,15 +46,25 @@ fn letter(number: usize) -> String {
 }
 
 /// What an end of a spool goes to.
-fn beyond(making: &Making, component: &Component, port: usize) -> String {
-    let (works, port) = (&making.works, component.ports[port]);
+fn beyond(making: &Making, at: usize, port: usize) -> String {
+    let (works, component) = (&making.works, &making.works.components[at]);
+    let port = component.ports[port];
     let name = |it: &Component| match (it.spool, &it.item) {
         (Some(spool), _) => format!("spool {}", works.spools[spool].name),
         (None, Item::Placed(seat, _)) => seat.fitting.map_or("a fitting".into(), called),
         (None, _) => format!("a loose {}", making.title_of(it)),
     };
-    if let Some(next) = port.next.map(|it| name(&works.components[it])) {
-        return format!("{} {next}", if port.weld.is_some() { "field weld to" } else { "bolted to" });
+    if let Some(next) = port.next.map(|it| &works.components[it]) {
+        let side = match next.inlet().filter(|_| next.spool.is_none()) {
+            Some(inlet) if next.ports[inlet].next == Some(at) => "the inlet of ",
+            Some(_) => "the outlet of ",
+            None => "",
+        };
+        return format!(
+            "{} {side}{}",
+            if port.weld.is_some() { "field weld to" } else { "bolted to" },
+            name(next)
+        );
     }
     let pipe = component.pipe;
     let distance = |end: &usize| pipe.run().map(|run| loft_piping::Run([run.0[*end], port.at]).length());
@@ -70,18 +80,21 @@ fn beyond(making: &Making, component: &Component, port: usize) -> String {
     }
 }
 
-fn tables(making: &Making, spool: &Spool, picture: &Isometric) -> [Table; 4] {
+fn tables(making: &Making, spool: &Spool, picture: &Isometric) -> [Table; 5] {
     let works = &making.works;
     let table = |starts, headings: &[&str], rows: Vec<Vec<String>>| Table {
         starts,
         rows: [headings.iter().map(|&it| it.into()).collect()].into_iter().chain(rows).collect(),
     };
     let row = |(number, it): (usize, &Component)| {
-        let what = match (&it.item, it.shape().and_then(ShapePiping::tag)) {
+        let what = match (&it.item, it.shape()) {
             (Item::Piece, _) => format_mm(it.length),
             (Item::Derived(own), _) => making.title_of(it) + &turning(own.skew),
-            (_, Some(tag)) => format!("{} {tag}", it.kind()),
-            _ => making.title_of(it),
+            (_, shape) => {
+                let tag = shape.and_then(ShapePiping::tag).map(String::from);
+                let words = [shape.and_then(|it| it.valve_type()), Some(making.title_of(it)), tag];
+                Vec::from_iter(words.into_iter().flatten()).join(" ")
+            }
         };
         vec![
             number.to_string(),
@@ -111,21 +124,29 @@ fn tables(making: &Making, spool: &Spool, picture: &Isometric) -> [Table; 4] {
         ]
     };
     let end = |(number, (at, port)): (usize, (usize, usize))| {
-        let component = &works.components[at];
-        vec![
-            letter(number),
-            component.ports[port].at.map(format_mm).join(", "),
-            beyond(making, component, port),
-        ]
+        let place = works.components[at].ports[port].at.map(format_mm).join(", ");
+        vec![letter(number), place, beyond(making, at, port)]
+    };
+    let welds = works.welds_of(spool);
+    let flow = |(number, &at): (usize, &usize)| {
+        let (component, ends) = (&works.components[at], Vec::from_iter(picture.ends()));
+        let name = |port: usize| match component.ports[port].weld {
+            Some(weld) => format!("W{}", welds.partition_point(|&it| it <= weld)),
+            None => letter(ends.partition_point(|&it| it < (at, port))),
+        };
+        let inlet = component.inlet()?;
+        let outlets = Vec::from_iter((0..component.ports.len()).filter(|&it| it != inlet).map(name));
+        Some(vec![number.to_string(), name(inlet), outlets.join(", ")])
     };
     const COLUMNS: &[f64] = &[0.0, 0.12, 0.5, 0.64];
     [
         table(COLUMNS, &["Cuts", "length", "bore", "part"], pieces.into_iter().map(row).collect()),
         table(COLUMNS, &["Fittings", "", "bore", "part"], fittings.into_iter().map(row).collect()),
+        table(COLUMNS, &["Flow", "in at", "out at"], (1..).zip(&spool.components).filter_map(flow).collect()),
         table(
             COLUMNS,
             &["Welds", "where, between", "bore", "gap"],
-            (1..).zip(works.welds_of(spool)).map(weld).collect(),
+            (1..).zip(welds.iter().copied()).map(weld).collect(),
         ),
         table(&[0.0, 0.12, 0.5], &["Ends", "x, y, z", ""], picture.ends().enumerate().map(end).collect()),
     ]

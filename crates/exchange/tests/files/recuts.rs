@@ -1,0 +1,155 @@
+//! A freeze keeps how its pipes are cut.
+
+use loft_layout::{Edit, Request, Sign};
+use loft_piping::{LayoutPiping, ProblemKind, freeze_lacking_cuts};
+use serde_json::json;
+
+use super::fabrication::{MAIN, cuts, edit, judge, piping, put, set};
+use super::*;
+
+pub fn freeze_as(layout: &mut Layout, name: &str, owner: &str, query: &str) -> Edit {
+    let sign = Sign { name: name.into(), owner: owner.into(), ..Sign::default() };
+    let request = loft_formats::freeze_where(layout, sign.into(), &query.parse().unwrap()).unwrap();
+    let edit = layout.author(Writer::from_random(layout.latest_time() + 900), 0, &request).unwrap().edit;
+    Edit::decode(&edit.encode()).unwrap()
+}
+
+fn freeze(layout: &mut Layout, name: &str, query: &str) {
+    freeze_as(layout, name, "ann", query);
+    judge(layout);
+}
+
+/// Each as it is listed, and as it is once the layout has been stored.
+pub fn recuts(layout: &Layout) -> Vec<String> {
+    let [live, stored] = [layout, &Layout::load(&layout.snapshot()).unwrap()].map(|layout| {
+        let recuts = layout.problems().into_iter().filter(|it| it.kind == ProblemKind::Recut);
+        Vec::from_iter(recuts.map(|it| it.subject))
+    });
+    assert_eq!(live, stored);
+    live
+}
+
+fn tie(layout: &mut Layout, name: &str, eq: &str) -> Edit {
+    edit(layout, json!({"op": "define", "constraint": name, "eq": eq}))
+}
+
+/// A branch `N` of A.
+fn branch(layout: &mut Layout, y2: i64) -> [Edit; 2] {
+    let pipe = json!({"op": "create", "shape": "N", "kind": "pipe", "spec": "CS150", "bore": 50, "x1": 900, "x2": 900, "y2": y2});
+    [edit(layout, pipe), tie(layout, "branch", "N.y1 = A.y1")]
+}
+
+#[test]
+fn a_header_that_loses_its_branch_or_has_it_on_the_other_side_is_recut() {
+    let mut layout = piping(&[MAIN]);
+    branch(&mut layout, 500);
+    let mut by_ids = layout.clone();
+    freeze(&mut layout, "aft", "id = A");
+    assert_eq!(recuts(&layout), [""; 0]);
+    edit(&mut layout, json!({"op": "remove", "constraint": "branch"}));
+    assert_eq!(recuts(&layout), ["A", "N"]);
+
+    edit(&mut by_ids, json!({"op": "freeze", "freeze": "aft", "shapes": ["A"]}));
+    set(&mut by_ids, json!({"N.y2": 800}));
+    assert_eq!(recuts(&by_ids), [""; 0]);
+    set(&mut by_ids, json!({"N.y2": -800}));
+    assert_eq!(recuts(&by_ids), ["A"]);
+}
+
+#[test]
+fn whatever_is_joined_to_a_frozen_flange_is_a_problem_just_if_it_changes_the_cut() {
+    for (flange_x, start) in [(1950, 2000), (2000, 2050)] {
+        let mut layout = piping(&[MAIN]);
+        put(&mut layout, "F", "flange", [flange_x, 50]);
+        freeze(&mut layout, "aft", "id = A");
+        let before = cuts(&layout);
+        let pipe = json!({"op": "create", "shape": "Q", "kind": "pipe", "spec": "CS150", "bore": 50, "x1": start, "x2": 3000});
+        edit(&mut layout, pipe);
+        tie(&mut layout, "on", "Q.x1 = F.right");
+        assert_eq!(recuts(&layout) == ["A"], cuts(&layout)[0] != before[0], "{flange_x}");
+    }
+}
+
+#[test]
+fn the_next_blocks_freeze_hides_no_recut() {
+    for spec in ["CS150", ""] {
+        let mut layout = piping(&[MAIN]);
+        set(&mut layout, json!({"A.spec": spec}));
+        freeze(&mut layout, "aft", "id = A");
+        put(&mut layout, "V", "valve", [300, 270]);
+        freeze(&mut layout, "fore", "id = V");
+        assert_eq!(recuts(&layout), ["A"]);
+    }
+    let mut layout = piping(&[MAIN, ([2000, 0, 0], [2000, 900, 0], 50)]);
+    freeze(&mut layout, "aft", "id = A");
+    branch(&mut layout, 500);
+    freeze(&mut layout, "fore", "id = N");
+    assert_eq!(recuts(&layout), ["A"], "its branch's freeze");
+    freeze_as(&mut layout, "all", "bob", "has kind");
+    assert_eq!(recuts(&layout), ["A"], "somebody else's");
+    freeze(&mut layout, "aft-2", "id in (A, B)");
+    assert_eq!(recuts(&layout), [""; 0], "its owner has frozen it again");
+}
+
+#[test]
+fn of_two_freezes_at_once_each_goes_by_what_its_author_saw() {
+    for is_branch_first in [true, false] {
+        let (mut here, mut edits) = (piping(&[MAIN]), Vec::new());
+        let mut there = here.clone();
+        if is_branch_first {
+            (0..9).for_each(|it| edits.push(set(&mut here, json!({"A.label": it.to_string()}))));
+        }
+        edits.push(freeze_as(&mut here, "aft", "ann", "id = A"));
+        let label = loft_formats::parse_edit(r#"{"op":"set","values":{"A.label":"8"}}"#).unwrap();
+        if is_branch_first {
+            there.author(Writer::from_random(5), 0, &label).unwrap();
+        }
+        branch(&mut there, 500);
+        freeze_as(&mut there, "fore", "ann", "id = N");
+        edits.iter().for_each(|it| _ = there.apply(it));
+        there.solve();
+        judge(&mut there);
+        assert_eq!((there.freezes().count(), recuts(&there)), (2, vec!["A".into()]));
+    }
+}
+
+#[test]
+fn a_pipe_that_is_mended_still_has_its_cut_kept() {
+    let mut layout = piping(&[MAIN, ([2000, 0, 0], [2000, 900, 0], 50)]);
+    let deletion = edit(&mut layout.clone(), json!({"op": "delete", "shape": "A"}));
+    freeze(&mut layout, "aft", "id = A");
+    layout.apply(&deletion);
+    judge(&mut layout);
+    assert_eq!(recuts(&layout), ["B"]);
+    edit(&mut layout, json!({"op": "mend", "freeze": "aft"}));
+    judge(&mut layout);
+    assert_eq!(layout.problems(), []);
+    put(&mut layout, "V", "valve", [300, 270]);
+    assert_eq!(recuts(&layout), ["A"]);
+}
+
+#[test]
+fn a_freeze_from_level_8_gets_its_cuts_once_and_keeps_the_recuts_that_are_listed() {
+    let mut layout = piping(&[MAIN, ([0, 900, 0], [900, 900, 0], 50), ([0, 900, 0], [0, 1900, 0], 50)]);
+    layout.authoring_at_level(8, |it| freeze(it, "aft", "id in (A, B)"));
+    put(&mut layout, "V", "valve", [300, 270]);
+    assert_eq!(recuts(&layout), ["A"]);
+    let keep = |layout: &mut Layout| layout.author(Writer::from_random(4), 0, &Request::KeepCuts).map(drop);
+    assert!(layout.authoring_at_level(8, keep).is_err());
+    keep(&mut layout).unwrap();
+    judge(&mut layout);
+    assert!(freeze_lacking_cuts(&layout).is_none() && keep(&mut layout).is_err());
+    assert!(
+        loft_formats::freeze_json(layout.freeze("aft").unwrap()).finish().contains("may have been missed")
+    );
+
+    freeze(&mut layout, "fore", "id = V");
+    assert_eq!(recuts(&layout), ["A"]);
+    edit(&mut layout, json!({"op": "remove", "constraint": "c1"}));
+    edit(&mut layout, json!({"op": "remove", "constraint": "c2"}));
+    assert_eq!(recuts(&layout), ["A", "B", "C"]);
+    edit(&mut layout, json!({"op": "thaw", "freeze": "aft"}));
+    judge(&mut layout);
+    assert_eq!(recuts(&layout), [""; 0]);
+    assert_eq!(layout.freeze("fore").unwrap().caveat(), None);
+}

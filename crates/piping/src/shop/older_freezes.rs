@@ -1,0 +1,70 @@
+//! Freezes from before level 9, which were made without their cuts.
+//!
+//! Such a freeze is given them once, as they stand. A pipe that 0.6.0 would list then stays listed, so that rule is here.
+
+use loft_layout::raw::PIPE_KIND;
+use loft_layout::{Cuts, FreezeView, KeptCut, Layout, Reading, ShapeView, format_mm};
+
+use super::Cutting;
+use super::frozen::kept;
+use crate::nearby::Nearby;
+use crate::spec::{Row, spec_of};
+use crate::{Fittings, HEIGHTS, Plant, ShapePiping};
+
+/// The first freeze that can be given its cuts now. One in breach waits, since it is not cut as it was frozen.
+pub fn freeze_lacking_cuts(layout: &Layout) -> Option<FreezeView<'_>> {
+    let is_steady = |it: &FreezeView| !(it.is_pending() || it.is_thawing() || it.is_mending());
+    layout.freezes().find(|it| it.lacks_cuts() && is_steady(it) && it.deletions().is_empty())
+}
+
+/// What such a freeze is to keep.
+pub fn cuts_to_adopt<'a>(layout: &'a Layout, freeze: FreezeView<'a>) -> Cuts {
+    let pipes = Vec::from_iter(freeze.shapes().filter(|it| it.kind() == PIPE_KIND));
+    let keep = |fittings: &Fittings<'a>, pipe: ShapeView<'a>| {
+        let cutting = fittings.cutting(pipe);
+        let doubt = fittings.plant.doubt_by_causes(&fittings.atlas, pipe, cutting.as_ref());
+        (pipe.origin(), doubt.map_or_else(|| kept(cutting.as_ref()), KeptCut::Doubted))
+    };
+    Cuts { pipes: Fittings::of(layout).for_each(&pipes, keep), renews: Vec::new() }
+}
+
+impl Plant<'_> {
+    /// Something that decides how a frozen pipe is cut, and that no freeze holds or that its last did not see.
+    pub(super) fn doubt_by_causes(
+        self,
+        index: &dyn Nearby,
+        pipe: ShapeView,
+        cutting: Option<&Cutting>,
+    ) -> Option<String> {
+        let first = pipe.freeze()?;
+        let last = self.layout.freezes().filter(|it| it.was_made_of(pipe.id())).last().unwrap_or(first);
+        let is_used = |reading| match reading {
+            Reading::Heights => HEIGHTS.iter().any(|name| pipe.attribute(name).is_some()),
+            Reading::Specs => spec_of(pipe).is_some(),
+        };
+        let is_later = |reading| self.layout.reads_since_us(reading) > Some(last.id().time());
+        if let Some(reading) = Reading::ALL.into_iter().find(|&it| is_used(it) && is_later(it)) {
+            return Some(format!("{} have been turned on since", reading.as_str()));
+        }
+        let seats = self.seats(index, pipe.slot()).into_iter();
+        let fittings = seats.filter(|it| it.span.is_some_and(|span| self.is_shortened_by(pipe.slot(), span)));
+        let inputs = cutting.into_iter().flat_map(|it| &it.inputs).filter_map(|&it| self.layout.shape_at(it));
+        if let Some(input) = inputs.chain(fittings.filter_map(|it| it.fitting)).find(|it| !it.is_frozen()) {
+            let row =
+                Row::of(input).map(|it| format!("the row of “{}” for bore {}", it.spec, format_mm(it.bore)));
+            return Some(format!(
+                "is cut by {}, which was not frozen with it",
+                row.unwrap_or(input.name().into())
+            ));
+        }
+        // A pipe that is welded straight on takes half a gap from it, and equipment does not.
+        let is_newcomer = |host: &ShapeView| {
+            host.freeze().is_none_or(|it| it.id() != first.id())
+                && !last.was_made_of(host.id())
+                && !last.saw_tie_between(pipe, *host)
+        };
+        cutting?.row?;
+        let newcomer = pipe.ends().flat_map(|it| it.hosts()).find(is_newcomer)?;
+        Some(format!("has been joined to {} since", newcomer.name()))
+    }
+}

@@ -1,0 +1,30 @@
+# Comparing results, and not causes
+
+A freeze and a comparison each asked a list of what could change a spool or a cut. Three rounds added to those lists, and a model tester found each short again.
+
+## Spools
+
+| option | |
+|---|---|
+| Add the side of the plane for every point | It mends the roll, and still pairs points by their order. That follows the pipes' ages and directions, so a pipe that is drawn the other way scraps a good spool |
+| The best fit by least squares | It needs the pairs first, and floats |
+| **Frames through three anchors** | The old spool's anchors are its three best spread points, so no rounding is magnified. Each triple of the new one with the same distances gives a frame, and every point must then meet one with its mark. A frame is never mirrored |
+
+Symmetry comes free: a straight spool with a check valve in its very middle serves when the valve is reversed, since it can be turned end for end.
+
+An end that takes a turn of up to 3° in its field weld is cut askew, and its points do not show which way. It gets one more, 50 mm along its neighbour.
+
+## Freezes
+
+| where the cuts are kept | |
+|---|---|
+| Hidden attributes of the pipes | Two freezes of one pipe need one each, and 0.6.0 would show them |
+| A post | A release is stored without posts, and its problems must be the layout's. Any editor may end one |
+| A new op and a new field | Every stored form of a freeze changes, and a 0.6.0 tab stops at the first |
+| **The end of the blueprint** | Edits, snapshots, patches and backups carry it already, compressed. 0.6.0 reads no further than the last kind, and hashes the same bytes |
+
+Each pipe has its pieces' lengths, for the message, and a digest of all that lies along it. Spools are left out: they depend on the whole welded line, and the search for problems goes pipe by pipe.
+
+An older freeze gets its cuts from a loosening that ends no pin, which a thaw already takes along. The arbiter's server makes it. 0.6.0's list of causes stays only to carry over what it had listed, and to serve until the level is raised.
+
+**Freezing again** ended a recut in 0.6.0, and still does, if the owner freezes all the pipes of the first freeze. But a freeze takes in the pipes that share a fitting with its own, so the next block's can have all of them by accident. The first guess was to leave out the pipes that are recut. Seed 238 had the recut pipe in the next block's own query, and the rest was taken in. Now no pipe of a freeze with a recut is taken in unasked.
