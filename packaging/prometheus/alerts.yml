@@ -70,6 +70,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has a live layout unlike its settled one, and cannot mend it. Stop that server."
 
+      - alert: LoftRegisterSplit
+        expr: loft_register_split == 1
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "The servers of {{ $labels.instance }}'s layout disagree about its releases or users. `loft status` says which, and what to do."
+
       - alert: LoftSlowDisk
         expr: histogram_quantile(0.99, rate(loft_work_seconds_bucket{lane="log"}[5m])) > 0.1
         for: 10m

@@ -15,6 +15,7 @@ mod provider;
 mod quota;
 mod scope;
 mod sign_outs;
+mod split;
 mod user;
 mod users;
 

@@ -58,6 +58,12 @@ impl Roles {
         Self { first: first.map(|role| role.min(Role::Editor)), later: BTreeMap::new() }
     }
 
+    pub fn keep_within(&mut self, other: &Self) {
+        self.first = self.first.min(other.first);
+        let lower = |(id, role): (&String, &Role)| Some((id.clone(), *role.min(other.later.get(id)?)));
+        self.later = self.later.iter().filter_map(lower).collect();
+    }
+
     pub fn is_default(&self) -> bool {
         *self == Self::default()
     }

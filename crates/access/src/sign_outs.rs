@@ -84,6 +84,13 @@ impl SignOuts {
         self.last_to_miss(stored.host) > stored.sign_outs
     }
 
+    /// Takes in another side's, as if the last of all had reached no host.
+    pub fn join(&mut self, other: &Self) {
+        if self != other {
+            (self.count, self.reached) = (self.count.max(other.count), BTreeMap::new());
+        }
+    }
+
     fn last_to_miss(&self, host: u64) -> u32 {
         self.reached.get(&host).copied().unwrap_or(self.count)
     }

@@ -253,6 +253,12 @@ fn attempts(stored: Option<&[u8]>) -> Vec<Attempt> {
     stored.and_then(|it| postcard::from_bytes(it).ok()).unwrap_or_default()
 }
 
+/// The record with the attempts of several. Of two at one request, that of the later record stands.
+pub fn all_attempts<'a>(records: impl Iterator<Item = &'a [u8]>) -> Bytes {
+    let all = records.flat_map(|it| attempts(Some(it)));
+    all.fold(Bytes::new(), |record, attempt| update(Some(&record), attempt.request, |_| Some(attempt)))
+}
+
 /// Replaces a request's attempt in the record, which has the oldest first.
 fn update(
     stored: Option<&[u8]>,

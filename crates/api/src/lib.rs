@@ -28,7 +28,7 @@ mod specs;
 mod turns;
 mod writers;
 
-pub use attempts::IMPORTS_KEY;
+pub use attempts::{IMPORTS_KEY, all_attempts};
 pub use call::Call;
 pub use draft::{Draft, Seal};
 pub use files::{Download, layout_for_export, paper_of_a_part, take_export_options};

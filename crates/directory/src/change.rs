@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use loft_roster::{MAX_SITE_SERVERS, MAX_SITES, Roster, Stage, machine_of};
 use serde::{Deserialize, Serialize};
 
-use crate::{Directory, Duty, Layout, Life, Machine, Placement, Source, Wanted};
+use crate::{Directory, Duty, Layout, Life, Machine, Placement, Seeding, Source, Wanted};
 
 const USUAL_SERVERS: usize = 3;
 const MAX_NAMES: usize = 64;
@@ -36,6 +36,8 @@ macro_rules! require {
 pub enum Change {
     /// Asks for a layout, by default at the first layout's sites and with as many servers at each.
     CreateLayout { name: String, sites: Option<Vec<String>>, servers: Option<usize>, from: Option<Source> },
+    /// Has a new layout's founders start from the seed with this checksum, unless another was offered first.
+    OfferSeed { layout: String, checksum: String },
     /// Gives a layout another name. The old ones still lead to it.
     RenameLayout { layout: String, name: String },
     /// Has a layout brought to these sites and taken from any others. By default a new site gets as many servers as its first.
@@ -92,6 +94,11 @@ impl Directory {
                 let wanted =
                     Wanted { sites: self.sites_for(sites.as_deref(), *servers)?, source: from.clone() };
                 self.layouts.insert(name.clone(), Layout::new(name, Life::Wanted(wanted)));
+            }
+            Change::OfferSeed { layout, checksum } => {
+                if let seeding @ Seeding::Unchosen = &mut self.layout(layout)?.seeding {
+                    *seeding = Seeding::Chosen(checksum.clone());
+                }
             }
             Change::RenameLayout { layout, name } => {
                 self.check_free(name, self.find(layout).map(|(id, _)| id))?;

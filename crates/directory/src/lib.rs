@@ -17,6 +17,7 @@ mod racks;
 mod records;
 mod relays;
 mod restoring;
+mod split;
 
 pub use change::{Change, Refusal, servers_by_site};
 pub use health::{Memo, Receipt, Report, Usage};
@@ -24,6 +25,6 @@ pub use mirror::{Mirror, Taken, Update};
 pub use moves::{MOVES_PER_SITE, Step};
 pub use planner::Planner;
 pub use racks::CrowdedRack;
-pub use records::{Directory, Duty, Layout, Life, Machine, Placement, Source, Wanted};
+pub use records::{Directory, Duty, Layout, Life, Machine, Placement, Seeding, Source, Wanted};
 pub use relays::Crowd;
 pub use restoring::Staffing;

@@ -50,6 +50,29 @@ pub struct Layout {
     /// The machines that were not known to have stopped saving its edits when it was deleted.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub written_off: Vec<String>,
+    /// How its founders come by their seed, if it starts with anything.
+    #[serde(default, skip_serializing_if = "Seeding::is_by_each")]
+    pub seeding: Seeding,
+}
+
+/// How a layout's founders come by their seed. It is fixed when the layout is asked for, so a raise of the level cannot part them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Seeding {
+    /// Each works out its own, as at level 8.
+    #[default]
+    Each,
+    /// All will take the first that one of them offers.
+    Unchosen,
+    /// All take the one with this checksum.
+    Chosen(String),
+}
+
+impl Seeding {
+    /// Whether each works out its own.
+    pub fn is_by_each(&self) -> bool {
+        *self == Self::Each
+    }
 }
 
 /// The stages of a layout, in order.
@@ -146,7 +169,7 @@ impl Placement {
 
 impl Layout {
     pub(crate) fn new(name: &str, life: Life) -> Self {
-        Self { names: vec![name.into()], life, written_off: Vec::new() }
+        Self { names: vec![name.into()], life, written_off: Vec::new(), seeding: Seeding::Each }
     }
 
     /// Its present name.

@@ -103,6 +103,23 @@ impl Layout {
         hasher.finalize().into()
     }
 
+    /// A hash of the [recorded ranks](crate::raw::RECORDED_RANKS), which the digest leaves out.
+    pub fn ranks_digest(&self) -> [u8; 32] {
+        let (columns, shapes, mut ranks) = (self.rank_columns(), self.shapes.in_order(), Vec::new());
+        self.visit_further(&shapes, |position, entry| {
+            let rank = columns
+                .iter()
+                .position(|&it| it == Some(entry.column))
+                .map(|at| (at, self.write_of(entry).0));
+            ranks.extend(
+                rank.filter(|it| loft_solver::in_range(it.1))
+                    .map(|(at, rank)| [position as i64, at as i64, rank]),
+            );
+        });
+        ranks.sort_unstable();
+        blake3::hash(&Vec::from_iter(ranks.into_iter().flatten().flat_map(i64::to_le_bytes))).into()
+    }
+
     /// Gives a sink the columns, and then one of the solved values.
     pub(crate) fn pour(&self, sink: &mut impl Sink) {
         let (crew, shapes) = (self.crew(), self.shapes.in_order());

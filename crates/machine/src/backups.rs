@@ -27,8 +27,8 @@ use tokio::time::{sleep, timeout};
 use crate::Machine;
 use crate::keeper::{make_folder, on_disk};
 
-const STALL: Duration = Duration::from_secs(30);
-const LOOK_INTERVAL: Duration = Duration::from_millis(250);
+pub const STALL: Duration = Duration::from_secs(30);
+pub const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Machine {
     pub(super) fn backup_folder(&self, id: &str) -> PathBuf {

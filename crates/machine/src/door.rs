@@ -18,7 +18,7 @@ use loft_link::Caller;
 use tower::ServiceExt;
 
 use crate::passing::{PASSED_ON, Reach};
-use crate::{Machine, Resident, backups, following, layouts, restart};
+use crate::{Machine, Resident, backups, following, layouts, restart, seeds};
 
 pub fn router(machine: &Arc<Machine>) -> Router {
     let assets = loft_assets::router::<()>(&machine.options.cluster);
@@ -29,6 +29,7 @@ pub fn router(machine: &Arc<Machine>) -> Router {
         .route("/layouts/{layout}/placement", get(layouts::locate))
         .route("/machine", get(layouts::own_name))
         .route("/machine/backups/{layout}", get(backups::give).put(backups::take))
+        .route("/machine/seeds/{layout}", get(seeds::give))
         .route("/machine/mirror", get(following::share))
         .route(loft_node::hosting::HEARD, get(following::heard))
         .route("/machine/restart", get(restart::show).post(restart::restart))

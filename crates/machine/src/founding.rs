@@ -12,19 +12,15 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use loft_directory::{Life, Source};
+use loft_directory::{Layout, Life, Seeding, Source};
 use loft_link::Connector;
+use loft_node::Seed;
 use loft_node::hosting::{file_of, release_path};
+use loft_release::backup::Backup;
 use loft_roster::Roster;
 
 use crate::Machine;
 use crate::keeper::{make_folder, on_disk, remove_folder};
-
-enum Contents {
-    Nothing,
-    Release { snapshot: Bytes, is_bare: bool },
-    Backup(std::path::PathBuf),
-}
 
 /// The layouts that had yet to open while this process ran, and whose servers it has not started since.
 #[derive(Default)]
@@ -47,19 +43,25 @@ async fn is_unopened(machine: &Machine, id: &str) -> Result<bool> {
     Ok(machine.view().directory.layouts.get(id).is_some_and(|it| matches!(it.life, Life::Founding(..))))
 }
 
-pub async fn found(machine: &Arc<Machine>, id: &str, roster: &Roster, source: Option<&Source>) -> Result<()> {
+pub async fn found(machine: &Arc<Machine>, id: &str, layout: &Layout, roster: &Roster) -> Result<()> {
     let (folder, name) = (machine.folder_of(id), machine.name().to_owned());
     if !machine.has_founded(id) {
-        let contents = match source {
-            Some(Source::Release { layout, release, is_bare }) => {
-                let snapshot = fetch(machine, layout, release).await.context("cannot fetch the release")?;
-                Contents::Release { snapshot, is_bare: *is_bare }
-            }
+        let backup = match layout.source() {
             Some(Source::Backup { .. }) => match machine.until_backup(id, roster).await? {
-                Some(path) => Contents::Backup(path),
+                Some(path) => Some(Arc::new(on_disk(move || Backup::open(&path)).await?)),
                 None => return Ok(()),
             },
-            None => Contents::Nothing,
+            _ => None,
+        };
+        let seed = match layout.source() {
+            Some(source) => {
+                let own = work_out(machine, source, backup.clone(), layout.seeding.clone());
+                match machine.seed(id, &layout.seeding, roster, own).await? {
+                    Some(seed) => Some(seed),
+                    None => return Ok(()),
+                }
+            }
+            None => None,
         };
         if !is_unopened(machine, id).await? {
             return Ok(());
@@ -69,14 +71,11 @@ pub async fn found(machine: &Arc<Machine>, id: &str, roster: &Roster, source: Op
             let draft = folder.join(".draft");
             remove_folder(&draft)?;
             make_folder(&folder)?;
-            match contents {
-                Contents::Backup(path) => {
-                    loft_node::Restore::read_as_later(&path)?.create_folder(&file, &name, &draft)?
+            match seed {
+                Some(seed) => {
+                    loft_node::create_seeded_folder(&seed, backup.as_deref(), &file, &name, &draft)?
                 }
-                Contents::Release { snapshot, is_bare } => {
-                    loft_node::create_folder_from(&snapshot, is_bare, &file, &name, &draft)?
-                }
-                Contents::Nothing => loft_node::create_folder(&file, &name, &draft)?,
+                None => loft_node::create_folder(&file, &name, &draft)?,
             }
             std::fs::rename(draft, folder.join(name))?;
             Ok(File::open(folder)?.sync_all()?)
@@ -88,6 +87,20 @@ pub async fn found(machine: &Arc<Machine>, id: &str, roster: &Roster, source: Op
     machine.unstarted.note(id);
     machine.report_now.notify_one();
     Ok(())
+}
+
+/// The seed that this program makes of a release or a backup.
+async fn work_out(
+    machine: &Machine,
+    source: &Source,
+    backup: Option<Arc<Backup>>,
+    seeding: Seeding,
+) -> Result<Seed> {
+    if let &Source::Release { ref layout, ref release, is_bare } = source {
+        let snapshot = fetch(machine, layout, release).await.context("cannot fetch the release")?;
+        return on_disk(move || loft_node::seed_of_release(&snapshot, is_bare, &seeding)).await;
+    }
+    on_disk(move || loft_node::seed_of_backup(&*backup.context("it has no backup")?, &seeding)).await
 }
 
 async fn fetch(machine: &Machine, layout: &str, release: &str) -> Result<Bytes> {

@@ -133,8 +133,8 @@ async fn keep(machine: Arc<Machine>, id: String) {
 /// Succeeds once there is no more to do for this record.
 async fn act_on(machine: &Arc<Machine>, id: &str, layout: &Layout, is_due: bool) -> Result<()> {
     match &layout.life {
-        Life::Founding(roster, source) if roster.index_of(machine.name()).is_some() => {
-            founding::found(machine, id, roster, source.as_ref()).await
+        Life::Founding(roster, _) if roster.index_of(machine.name()).is_some() => {
+            founding::found(machine, id, layout, roster).await
         }
         Life::Wanted(_) | Life::Founding(..) => Ok(()),
         Life::Placed(placement) => {

@@ -26,6 +26,7 @@ mod passing;
 mod reporting;
 mod restart;
 mod resting;
+mod seeds;
 mod service;
 mod shares;
 mod stragglers;

@@ -167,7 +167,7 @@ async fn join(machine: &Machine, rack: Option<String>) -> Result<()> {
     Ok(())
 }
 
-async fn ask_for(machine: &Machine, change: &Change) -> Result<()> {
+pub(crate) async fn ask_for(machine: &Machine, change: &Change) -> Result<()> {
     loop {
         for server in machine.sources() {
             let request = machine.connector.bare_request(Method::POST, &server.address, "/directory");

@@ -205,9 +205,12 @@ async fn step(
     next_after: impl Fn(&Roster) -> anyhow::Result<(Roster, Vec<usize>)>,
 ) -> Result<Json<Roster>, Problem> {
     let mut written = None;
+    // In a register that has split, servers may have taken a later roster from the other side.
+    let in_force = crate::digest::inspect(node, |server| server.roster().clone()).await;
     let update = node.update_as(user, Role::Administrator, |register| {
         let current = register.roster().unwrap_or_else(|| node.cluster.roster());
-        let (next, lost) = next_after(&current).map_err(Problem::Refused)?;
+        let current = in_force.as_deref().filter(|it| it.version > current.version).unwrap_or(&current);
+        let (next, lost) = next_after(current).map_err(Problem::Refused)?;
         let mut writes =
             Vec::from_iter(lost.iter().map(|&seat| register.writing_off(&next.seats[seat].name)));
         writes.push(register.replacing_roster(written.insert(next)));

@@ -44,7 +44,12 @@ fn ask(node: &Node, time_us: u64) -> oneshot::Receiver<SettledDigest> {
             let ruling = done.rulings;
             let mut last = LAST.lock().expect("a panic ends the process");
             last.take_if(|last| last.ruling != ruling);
-            let hash = || SettledDigest { ruling, digest: blake3::Hash::from(layout.digest()).to_string() };
+            let hex = |hash| blake3::Hash::from_bytes(hash).to_string();
+            let hash = || SettledDigest {
+                ruling,
+                digest: hex(layout.digest()),
+                ranks: Some(hex(layout.ranks_digest())),
+            };
             _ = reply.send(last.get_or_insert_with(hash).clone());
         }
     };

@@ -24,6 +24,7 @@ pub fn router(node: &Arc<Node>, presence: &Arc<Presence>) -> Router {
     let router = Router::new()
         .route(&peers::peer_path("{layout}"), get(peer))
         .route("/layouts/{layout}/peer/hoards", get(access::hoards::list))
+        .route("/layouts/{layout}/peer/register", get(crate::split::give))
         .merge(access::routes())
         .merge(crate::directory::routes())
         .merge(crate::level::routes())

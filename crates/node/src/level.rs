@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Error, Result, anyhow, bail, ensure};
+use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
@@ -80,7 +80,8 @@ async fn raise_to_own(node: &Node, who: &str) -> Result<()> {
         node.register.write(vec![register.setting_level(Level::own())]).await?;
         tracing::info!("{who} raised the cluster to protocol level {}", Level::own());
     }
-    Ok(())
+    // In a register that has split, that write may have taken effect on this side alone.
+    crate::split::repair(node).await.context("the servers' registers, which differ")
 }
 
 /// A node that goes back after this has seen it is [left behind](left_behind), which costs only its absence.

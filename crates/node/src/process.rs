@@ -303,6 +303,7 @@ pub async fn serve(
         tokio::spawn(crate::sweeping::sweep(node.clone()));
         tokio::spawn(crate::sweeping::record_order(node.clone()));
         tokio::spawn(crate::checkups::watch(node.clone()));
+        tokio::spawn(crate::split::watch(node.clone()));
         let attend =
             rest_after.map(|_| axum::middleware::from_fn_with_state(node.clone(), crate::rest::attend));
         http::router(&node, &presence).layer(tower::util::option_layer(attend))

@@ -85,7 +85,10 @@ pub(crate) async fn of(node: &Node) -> NodeStatus {
         (None, Ok(server)) => (server.problem.clone(), Some(server)),
         (None, Err(outage)) => (Some(outage), None),
     };
-    let inventory = node.past.inventory();
+    let register = if server.is_some() || is_resting { crate::split::digest(node).await } else { None };
+    let repair =
+        |it: &loft_server::Status| crate::split::last_repair(&*node.register.read().ok()?, it.date_us);
+    let (inventory, listing) = (node.past.inventory(), node.listing());
     NodeStatus {
         answered_by: Some(node.name().into()),
         version: env!("CARGO_PKG_VERSION").into(),
@@ -94,7 +97,10 @@ pub(crate) async fn of(node: &Node) -> NodeStatus {
         pid: std::process::id(),
         run: node.run,
         is_restarting: crate::restart::is_leaving(),
-        roster: node.listing().roster.version,
+        roster: listing.roster.version,
+        roster_digest: Some(crate::split::roster_digest(&listing.roster)),
+        register,
+        repair: server.as_ref().and_then(repair),
         uptime_s: node.started.elapsed().as_secs(),
         memory_bytes: memory_stats::memory_stats().map_or(0, |memory| memory.physical_mem as u64),
         certificate_days: node

@@ -20,6 +20,7 @@ mod compare;
 mod digest;
 mod record;
 mod returns;
+mod split;
 mod vault;
 
 pub use acceptance::{Accepted, accept};
@@ -29,4 +30,5 @@ pub use record::{
     AREA, Contents, Deletion, Release, check_name, check_note, check_part, key_of, problems_of, utc,
 };
 pub use returns::changed_on_return;
+pub use split::{Entry, SharedName, own_name, reconcile};
 pub use vault::Vault;

@@ -15,7 +15,7 @@ use crate::{Accepted, Digest};
 /// The start of every release's key in the register.
 pub const AREA: &str = "releases/";
 
-const MAX_NAME_BYTES: usize = 64;
+pub(crate) const MAX_NAME_BYTES: usize = 64;
 const MAX_NOTE_CHARS: usize = 500;
 const MAX_PART_BYTES: usize = 2000;
 

@@ -70,6 +70,9 @@ pub(crate) struct Rulings {
     #[serde(deserialize_with = "bounded_count")]
     pub overdue: u64,
     pub register: Arc<Register>,
+    /// A ruling since which the register has not been written to, once one has been applied.
+    #[serde(skip)]
+    pub unwritten_since: Option<u64>,
 }
 
 /// The sum of two counts of overdue edits. It stops at one that can be read back.
@@ -79,6 +82,7 @@ pub(crate) fn add_overdue(some: u64, more: u64) -> u64 {
 
 impl Rulings {
     pub fn apply(&mut self, decision: &Decision) {
+        let (since, version) = (self.unwritten_since.unwrap_or(self.count), self.register.version());
         self.count = decision.number;
         self.judged.join(&decision.deps);
         self.seals.record(decision.number, &decision.sealed);
@@ -88,6 +92,7 @@ impl Rulings {
             self.retirement = decision.number;
         }
         decision.changes.iter().for_each(|change| Arc::make_mut(&mut self.register).apply(change));
+        self.unwritten_since = Some(if self.register.version() == version { since } else { self.count });
         if let Some(cut) = &decision.cut {
             let reach = Reach { batches: self.judged.clone(), time_us: cut.bound_us };
             self.unreleased.push_back((decision.number, reach));

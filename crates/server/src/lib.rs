@@ -91,7 +91,7 @@ pub use line::LineStatus;
 pub use loft_roster::{MAX_SITE_SERVERS, MAX_SITES, Roster, Stage};
 pub use message::{Channel, PeerMessage};
 pub use recovery::{StartError, start};
-pub use register::{Change, Register, RegisterError, Stored, Write};
+pub use register::{Change, Register, RegisterError, Spell, Stored, Write};
 pub use safe::Unseen;
 pub use seed::Seed;
 pub use server::{BRIEFING_US, Bookmark, LAPSE_US, Lapse, MAX_REPLAYED_US, Server};

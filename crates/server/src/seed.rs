@@ -6,6 +6,7 @@
 //! No ruling depends on the seed, so each message names the *origin* of its sender's data: the seed's id, or 0 in a
 //! cluster that began with nothing. A server that has lost its data has none, until it merges a checkpoint.
 //!
+//! - A seed's id is a hash of all the rest of it, so two programs that work out different seeds give different origins.
 //! - Servers of different origins take nothing from each other, and only those in a majority serve.
 //! - A server with no origin takes no items from a seeded one, since they would apply to an empty layout. It counts for
 //!   no seed, and takes one only from a server that has found it to be the cluster's.
@@ -17,7 +18,8 @@ use loft_layout::Layout;
 use loft_record::Record;
 use loft_settlement::{Library, Trailing, Volume};
 use loft_store::Store;
-use loft_wire::{StreamId, Vector};
+use loft_wire::{Level, StreamId, Vector};
+use serde::{Deserialize, Serialize};
 
 use crate::Stacks;
 use crate::context::Context;
@@ -32,20 +34,25 @@ const UNSEEDED: u64 = 0;
 /// It makes an empty trailing copy as useless as one from before a rebase.
 const EPOCH: u64 = 1;
 
+/// Where the register has the level of the program that worked the seed out.
+const MAKER_KEY: &str = "members/seeded-at";
+
 /// A settled layout, its record and a register, for every founding server to start from.
+#[derive(Serialize, Deserialize)]
 pub struct Seed {
     vector: Vector,
-    live: Vec<u8>,
-    trailing: Vec<u8>,
+    live: Bytes,
+    trailing: Bytes,
 }
 
 impl Seed {
     /// Where the register has its id.
     pub const KEY: &str = "members/origin";
 
-    /// The layout must have no pending definition. Seeds with the same `id` must be the same.
+    /// The layout must have no pending definition. An id is `given` only in a cluster at level 8, where each founder works
+    /// out its own seed. That must then be the very one that 0.6.0 works out.
     pub fn new(
-        id: u64,
+        given: Option<u64>,
         batches: u64,
         layout: &Layout,
         record: Record,
@@ -54,29 +61,46 @@ impl Seed {
         if layout.unjudged_count() > 0 {
             return Err("the layout has definitions with no verdict".into());
         }
-        let records = records.chain([(Self::KEY.into(), id.to_le_bytes().to_vec().into())]);
-        let writes = records.map(|(key, value)| Write { key, expected: None, value: Some(value) }).collect();
-        let mut register = Register::default();
-        register.apply(&Change { id, writes });
-        register.outcome(id).expect("it was just applied").map_err(|error| error.to_string())?;
-
-        let mut ledger = Ledger { latest_us: layout.latest_time(), ..Ledger::default() };
-        ledger.vector.advance(StreamId { server: 0, run: id }, batches);
-        for (writer, seq, time_us) in layout.last_edits() {
-            ledger.writers.advance(writer.get(), loft_wire::Last::unprinted(seq, time_us));
-        }
-        ledger.rulings.judged = ledger.vector.clone();
-        ledger.rulings.released = ledger.reach();
-        ledger.rulings.epoch = EPOCH;
-        ledger.rulings.register = Arc::new(register);
-
-        let vector = ledger.vector.clone();
-        let place = Place { epoch: EPOCH, done: vector.clone(), judged: vector.clone(), ..Place::default() };
+        let maker = given.is_none().then(|| (MAKER_KEY.into(), Level::own().to_string().into()));
+        let records = Vec::from_iter(records.chain(maker));
         let mut trailing = Trailing::rebase(layout.clone());
         record.brief(&mut trailing);
-        let trailing = TrailingCheckpoint::new(place, trailing.checkpoint().into(), record);
-        let live = Checkpoint { ledger, layout: layout.checkpoint().into(), pending: Vec::new() };
-        Ok(Self { vector, live: stored::encode(&live), trailing: stored::encode(&trailing) })
+        let (live, trailing) = (Bytes::from(layout.checkpoint()), Bytes::from(trailing.checkpoint()));
+        let with_id = |id| {
+            let ledger = first_ledger(id, batches, layout, &records)?;
+            let vector = ledger.vector.clone();
+            let place =
+                Place { epoch: EPOCH, done: vector.clone(), judged: vector.clone(), ..Place::default() };
+            let trailing = TrailingCheckpoint::new(place, trailing.clone(), record.clone());
+            let live = Checkpoint { ledger, layout: live.clone(), pending: Vec::new() };
+            Ok(Self {
+                vector,
+                live: stored::encode(&live).into(),
+                trailing: stored::encode(&trailing).into(),
+            })
+        };
+        let hashed = || with_id(UNSEEDED).map(|it| Self::short_hash(blake3::hash(&it.encode()).as_bytes()));
+        with_id(given.map_or_else(hashed, Ok::<_, String>)?)
+    }
+
+    /// The id that a hash stands for.
+    pub fn short_hash(hash: &[u8; 32]) -> u64 {
+        u64::from_le_bytes(*hash.first_chunk().expect("a hash is longer")).max(UNSEEDED + 1)
+    }
+
+    /// All of it, for another founder.
+    pub fn encode(&self) -> Vec<u8> {
+        stored::encode(self)
+    }
+
+    /// Reads that.
+    pub fn decode(bytes: &[u8]) -> Result<Self, String> {
+        stored::decode(bytes)
+    }
+
+    /// Its layout.
+    pub fn layout(&self) -> Result<Layout, String> {
+        Layout::load(&stored::decode::<Checkpoint>(&self.live)?.layout).map_err(|error| error.to_string())
     }
 
     /// The id of the one that a register began with.
@@ -99,6 +123,30 @@ impl Seed {
         store.handle().write_blob(TRAILING_BLOB, &self.trailing)?;
         store.handle().write_blob(LIVE_BLOB, &self.live)
     }
+}
+
+fn first_ledger(
+    id: u64,
+    batches: u64,
+    layout: &Layout,
+    records: &[(String, Bytes)],
+) -> Result<Ledger, String> {
+    let records = records.iter().cloned().chain([(Seed::KEY.into(), id.to_le_bytes().to_vec().into())]);
+    let writes = records.map(|(key, value)| Write { key, expected: None, value: Some(value) }).collect();
+    let mut register = Register::default();
+    register.apply(&Change { id, writes });
+    register.outcome(id).expect("it was just applied").map_err(|error| error.to_string())?;
+
+    let mut ledger = Ledger { latest_us: layout.latest_time(), ..Ledger::default() };
+    ledger.vector.advance(StreamId { server: 0, run: id }, batches);
+    for (writer, seq, time_us) in layout.last_edits() {
+        ledger.writers.advance(writer.get(), loft_wire::Last::unprinted(seq, time_us));
+    }
+    ledger.rulings.judged = ledger.vector.clone();
+    ledger.rulings.released = ledger.reach();
+    ledger.rulings.epoch = EPOCH;
+    ledger.rulings.register = Arc::new(register);
+    Ok(ledger)
 }
 
 impl Context {

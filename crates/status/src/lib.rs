@@ -6,5 +6,5 @@ mod node;
 mod survey;
 
 pub use machine::{ListedLayout, ListedLayouts, MachineRun};
-pub use node::{NamedFork, NodeStatus, PATIENCE, SettledDigest};
+pub use node::{NamedFork, NodeStatus, PATIENCE, RegisterDigest, SettledDigest};
 pub use survey::StatusClient;

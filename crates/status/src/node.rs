@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use loft_server::{Register, Spell};
 use loft_wire::Level;
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +26,15 @@ pub struct NodeStatus {
     pub run: u32,
     /// The version of the roster that it knows.
     pub roster: u64,
+    /// That roster's digest. Two of one version must be equal.
+    #[serde(default)]
+    pub roster_digest: Option<String>,
+    /// A server's, once it has caught up.
+    #[serde(default)]
+    pub register: Option<RegisterDigest>,
+    /// A sentence on the repair of a register that had split, if there was one lately.
+    #[serde(default)]
+    pub repair: Option<String>,
     /// Whether it has been asked to restart, and has not refused.
     #[serde(default)]
     pub is_restarting: bool,
@@ -95,6 +105,7 @@ impl NodeStatus {
             program_level: Some(Level::own()),
             pid: std::process::id(),
             roster,
+            roster_digest: last.filter(|it| it.roster == roster).and_then(|it| it.roster_digest.clone()),
             is_resting: true,
             is_restarting: false,
             uptime_s: 0,
@@ -115,6 +126,30 @@ pub struct SettledDigest {
     pub ruling: u64,
     /// In hexadecimal.
     pub digest: String,
+    /// That of the noted ranks, which the other leaves out. Before 0.7.0, no server gave it.
+    #[serde(default)]
+    pub ranks: Option<String>,
+}
+
+/// The digest of a server's register.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RegisterDigest {
+    /// The rulings at which it held.
+    pub rulings: Spell,
+    /// In hexadecimal.
+    pub digest: String,
+}
+
+impl RegisterDigest {
+    /// Takes it.
+    pub fn of(register: &Register, rulings: Spell) -> Self {
+        Self { rulings, digest: blake3::Hash::from_bytes(register.digest()).to_string() }
+    }
+
+    /// Whether the two show that the register has split.
+    pub fn contradicts(&self, other: &Self) -> bool {
+        self.rulings.meets(other.rulings) && self.digest != other.digest
+    }
 }
 
 /// A fork of the last hour.

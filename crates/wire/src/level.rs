@@ -23,6 +23,8 @@ impl Level {
     pub const NEWEST: Self = Self(9);
     /// The first at which a freeze keeps how its pipes are cut.
     pub const KEPT_CUTS: Self = Self(9);
+    /// The first at which a layout's founders take one founder's seed, and registers that have split are repaired.
+    pub const ONE_SEED: Self = Self(9);
     /// The first at which the arbiter rejects the second of two checks that replace one.
     pub const SOLE_SUCCESSORS: Self = Self(8);
     /// The first at which a relay is told that its server's time may be behind.

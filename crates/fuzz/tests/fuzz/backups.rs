@@ -70,7 +70,7 @@ fn restore(bytes: &[u8]) -> Option<Digest> {
         Vault::snapshot_in(state, &file).ok()?;
     }
     let layout = backup.layout().ok()?;
-    Seed::new(1, 1, &layout, Default::default(), backup.manifest.register.iter().cloned()).ok()?;
+    Seed::new(None, 1, &layout, Default::default(), backup.manifest.register.iter().cloned()).ok()?;
     Some(Digest(layout.digest()))
 }
 

@@ -46,12 +46,16 @@ impl Layout {
         }
     }
 
+    /// Those of the recorded ranks, as far as any shape has had one.
+    pub(crate) fn rank_columns(&self) -> [Option<Column>; 3] {
+        RECORDED_RANKS.map(|name| self.shapes.further_slot(name, false).map(|it| Column::new(it, false)))
+    }
+
     /// Visits some shapes in order, each with its attributes in the order of [`attrs`](Self::attrs). It leaves out the
     /// recorded ranks, so that a stored layout has the same digest once a server has given it those.
     pub(crate) fn visit_rows(&self, shapes: &[u32], mut visit: impl FnMut(u32, &[Held])) {
         let mut rows = vec![Vec::new(); shapes.len().min(BLOCK_SLOTS)];
-        let ranks =
-            RECORDED_RANKS.map(|name| self.shapes.further_slot(name, false).map(|it| Column::new(it, false)));
+        let ranks = self.rank_columns();
         for shapes in shapes.chunks(BLOCK_SLOTS) {
             for (&shape, row) in shapes.iter().zip(&mut rows) {
                 row.clear();

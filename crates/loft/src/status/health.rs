@@ -25,7 +25,7 @@ pub enum Digests {
     Equal,
     /// Those taken at one ruling are equal, but some were taken at another.
     Staggered,
-    /// Two were taken at one ruling and differ, or a live layout differs from its server's settled one.
+    /// Two of the layout, its ranks, the register or the roster were taken at one point and differ, or a live layout differs from its server's settled one.
     Different,
 }
 
@@ -149,6 +149,12 @@ impl Survey<'_> {
         if !self.is_compared(status) {
             return Some("its digest could not be compared with another server's".into());
         }
+        let registers = self.answers.iter().flatten().filter(|it| !it.is_resting).flat_map(|it| &it.register);
+        if let Some(own) = &status.register
+            && registers.into_iter().any(|it| it.digest != own.digest && !it.rulings.meets(own.rulings))
+        {
+            return Some("its register could not be compared with every other server's".into());
+        }
         let is_unchecked = self.depth == Depth::LiveLayouts && status.live_layout.is_none();
         is_unchecked.then(|| "its live layout could not be checked".into())
     }
@@ -208,7 +214,34 @@ impl Survey<'_> {
             return Digests::Different;
         }
         let taken = self.answers.iter().flatten().flat_map(|status| &status.settled_digest);
+        let ranks = compare(taken.clone().filter_map(|taken| Some((taken.ruling, taken.ranks.as_deref()?))));
+        if ranks == Digests::Different || !self.register_sides().is_empty() || self.has_rival_rosters() {
+            return Digests::Different;
+        }
         compare(taken.map(|taken| (taken.ruling, taken.digest.as_str())))
+    }
+
+    /// If the register has split, the servers of each side.
+    pub fn register_sides(&self) -> Vec<Vec<&str>> {
+        let all =
+            self.nodes().filter_map(|(node, answer)| Some((node, answer.as_ref().ok()?.register.as_ref()?)));
+        let (all, mut sides) = (Vec::from_iter(all), BTreeMap::<_, Vec<_>>::new());
+        for (node, own) in all.iter().filter(|(_, own)| all.iter().any(|(_, it)| it.contradicts(own))) {
+            sides.entry(&own.digest).or_default().push(node.name.as_str());
+        }
+        BTreeSet::from_iter(sides.into_values()).into_iter().collect()
+    }
+
+    /// Whether two servers go by different rosters of one version. Each has the first from its own file.
+    pub fn has_rival_rosters(&self) -> bool {
+        let changed = self.answers.iter().flatten().filter(|it| it.roster > 0 && it.server.is_some());
+        compare(changed.filter_map(|it| Some((it.roster, it.roster_digest.as_deref()?))))
+            == Digests::Different
+    }
+
+    /// What is to be said of a recent repair of the register.
+    pub fn repair(&self) -> Option<&str> {
+        self.answers.iter().flatten().find_map(|status| status.repair.as_deref())
     }
 
     /// The full lines by the sites that they are from and to, each as the server sees it that is furthest ahead.

@@ -28,6 +28,8 @@ pub fn json(survey: &Survey) -> Value {
         "full_lines": Vec::from_iter(survey.full_lines().iter().map(|([from, to], line)| {
             json!({"from": from, "to": to, "paths": line.paths, "behind_us": line.behind_us})
         })),
+        "register_sides": survey.register_sides(),
+        "repair": survey.repair(),
         "forks": survey.forks(),
         "lost_releases": survey.lost_releases(),
         "lost_history": survey.lost_history(),
@@ -71,6 +73,21 @@ pub fn summary(survey: &Survey) -> Vec<String> {
         Digests::Staggered => Some("Some digests are from another ruling, and cannot be compared.".into()),
         Digests::Different => Some("THE DIGESTS DIFFER at one ruling.".into()),
     });
+    let sides = Vec::from_iter(survey.register_sides().iter().map(|side| side.join(", ")));
+    sentences.extend((!sides.is_empty()).then(|| {
+        format!(
+            "THE REGISTER HAS SPLIT: the releases, users or layouts at {} may not be those at {}. It is repaired once \
+             `loft cluster upgrade` has raised the level, or else the arbiter's log says why not.",
+            sides[0],
+            sides[1..].join(", or at ")
+        )
+    }));
+    sentences.extend(survey.has_rival_rosters().then(|| {
+        "The servers go by different lists of servers: `--json` gives each one's `roster_digest`. Replace those whose \
+         list is not the arbiter's."
+            .into()
+    }));
+    sentences.extend(survey.repair().map(String::from));
     let servers = survey
         .answers
         .iter()
@@ -134,6 +151,8 @@ fn node_json(survey: &Survey, node: &Node, answer: &Result<NodeStatus>) -> Value
         "upstream": status.and_then(|status| survey.upstream(node, status)).map(|(server, _)| &server.name),
         "lag_batches": status.and_then(|status| survey.lag_batches(node, status)),
         "settled_digest": status.and_then(|status| status.settled_digest.as_ref()),
+        "register": status.and_then(|status| status.register.as_ref()),
+        "roster_digest": status.and_then(|status| status.roster_digest.as_ref()),
         "live_layout": status.and_then(|status| status.live_layout),
         "version": status.map(|status| &status.version),
         "program_level": status.and_then(|status| status.program_level),

@@ -12,14 +12,14 @@ use tempfile::TempDir;
 
 use crate::harness::{Api, Cluster, Copy, PATIENCE, Process, assert_converged, eventually, failure_of, loft};
 
-const NEW: u32 = Level::NEWEST.0;
-const OLD: u32 = NEW - 1;
+pub const NEW: u32 = Level::NEWEST.0;
+pub const OLD: u32 = NEW - 1;
 
 /// A program for each machine, which is this one at some level. No client starts while there is a file `hold`.
-struct Programs(TempDir);
+pub struct Programs(TempDir);
 
 impl Programs {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let programs = Self(tempfile::tempdir().unwrap());
         for level in [OLD, NEW, NEW + 1] {
             let (path, real) = (programs.on(&level.to_string()), env!("CARGO_BIN_EXE_loft"));
@@ -36,7 +36,7 @@ impl Programs {
         self.0.path().join(machine)
     }
 
-    fn install(&self, machine: &str, level: u32) -> Command {
+    pub fn install(&self, machine: &str, level: u32) -> Command {
         symlink(level.to_string(), self.on("draft")).unwrap();
         std::fs::rename(self.on("draft"), self.on(machine)).unwrap();
         let mut command = Command::new(self.on(machine));
@@ -45,7 +45,11 @@ impl Programs {
     }
 
     fn old_cluster(&self, options: &[&str]) -> Cluster {
-        let mut cluster = Cluster::start_as(self.install("up", OLD), tempfile::tempdir().unwrap(), options);
+        self.cluster_at(OLD, options)
+    }
+
+    pub fn cluster_at(&self, level: u32, options: &[&str]) -> Cluster {
+        let mut cluster = Cluster::start_as(self.install("up", level), tempfile::tempdir().unwrap(), options);
         let mut names = std::collections::BTreeSet::new();
         let machines = cluster.file.machines.iter_mut().map(|it| (&it.name, &mut it.command));
         for (name, command) in
@@ -55,12 +59,12 @@ impl Programs {
             names.insert(name.clone());
         }
         for name in names {
-            self.install(&name, OLD);
+            self.install(&name, level);
             cluster.kill(&name);
             cluster.restart(&name);
         }
         cluster.wait_until_healthy();
-        wait_for_level(&cluster, OLD);
+        wait_for_level(&cluster, level);
         cluster
     }
 }

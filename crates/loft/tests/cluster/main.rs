@@ -31,6 +31,7 @@ mod presence;
 mod provider;
 mod queries;
 mod relays;
+mod seeds;
 mod slopes;
 mod slow_lines;
 mod tls;

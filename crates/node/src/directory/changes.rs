@@ -99,6 +99,7 @@ async fn make(node: &Node, user: &User, mut change: Change) -> Result<Json<Value
                 check_source(node, source).await?;
             }
         }
+        Change::OfferSeed { .. } => super::feed::require_machine(user)?,
         Change::RenameLayout { name, .. } => check_name(name).map_err(malformed)?,
         Change::DeleteLayout { layout, write_off } => {
             write_off.iter().try_for_each(|machine| check_name(machine)).map_err(malformed)?;
@@ -119,6 +120,9 @@ async fn make(node: &Node, user: &User, mut change: Change) -> Result<Json<Value
         let old = node.directory_in(register).map_err(Failure)?;
         let mut new = Directory::clone(&old);
         new.apply(&change).map_err(|refusal| Failure(refused(refusal)))?;
+        if let Change::CreateLayout { name, .. } = &change {
+            super::ask_for_one_seed(register, &mut new, name);
+        }
         if new.racks != old.racks && register.level() < Some(Level::RACKS) {
             let why = "machines can be given racks once `loft cluster upgrade` has raised the level";
             return Err(Failure(refused(Refusal::Rule(why.into()))));

@@ -16,9 +16,10 @@ use axum::{Extension, Router};
 use loft_access::{AnyLayout, Guarded, Scope};
 use loft_api::Problem;
 use loft_cluster::{ClusterFile, Shortcut};
-use loft_directory::{Directory, Planner};
+use loft_directory::{Directory, Planner, Seeding};
 use loft_roster::machine_of;
 use loft_server::{Register, Write};
+use loft_wire::Level;
 
 pub use self::calls::{ask, release_path};
 pub(crate) use self::changes::check_request;
@@ -67,6 +68,14 @@ impl Node {
             Directory::read(&self.cluster.layout, roster, entries.map(|(key, it)| (key, &it.value[..])))
                 .map_err(|error| Problem::unavailable(format!("the directory is unreadable: {error}")))?;
         Ok(read.insert((register.version(), Arc::new(directory))).1.clone())
+    }
+}
+
+/// Has the founders of a layout that has just been asked for take one seed, if the level allows.
+fn ask_for_one_seed(register: &Register, directory: &mut Directory, id: &str) {
+    let seeded = directory.layouts.get_mut(id).filter(|it| it.source().is_some());
+    if let Some(layout) = seeded.filter(|_| register.level().unwrap_or(Level::own()) >= Level::ONE_SEED) {
+        layout.seeding = Seeding::Unchosen;
     }
 }
 

@@ -77,6 +77,7 @@ pub(super) async fn begin(
             let mut new = Directory::clone(&old);
             if old.layouts.get(name).and_then(|it| it.source()) != Some(&source) {
                 new.restore(name, source.clone(), servers).map_err(|refusal| Failure(refused(refusal)))?;
+                super::ask_for_one_seed(register, &mut new, name);
                 is_creator = true;
             }
             // A restore that is begun again gives none, since they may have been changed meanwhile.

@@ -1,4 +1,4 @@
-//! Backing up a running cluster, and making a new cluster's data folders from a backup.
+//! Backing up a running cluster.
 //!
 //! A backup holds the settled layout, so on a quiet cluster it has the digest that every copy has. While settlement
 //! waits, it holds one server's live layout and says so. The edits of that server's deposits then go
@@ -7,27 +7,22 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
 use axum::extract::State;
 use axum::response::Response;
 use axum::routing::get;
 use axum::{Json, Router};
 use loft_access::Role;
 use loft_api::{Call, IMPORTS_KEY, Problem};
-use loft_cluster::ClusterFile;
 use loft_directory::Directory;
-use loft_history::{History, Limits};
 use loft_layout::{Layout, Ruling};
 use loft_record::{Continued, Forecast, Record};
-use loft_release::backup::{Backup, Manifest, Writer};
-use loft_release::{AREA, Digest, Vault, utc};
+use loft_release::backup::{Manifest, Writer};
+use loft_release::{AREA, Digest, utc};
 use loft_server::{Calendar, Forecaster, Interim, Lane, Seed, Server, Stacks, Worker};
 use loft_settlement::Library;
-use loft_store::{Folder, Store};
 use loft_wire::Vector;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
@@ -37,7 +32,6 @@ use super::{
     absence, aside, cabinet, catch_up, disk_problem, inspect, inspect_until, releases, sister, upgrade,
 };
 use crate::inbox::Input;
-use crate::members::identity;
 use crate::process::Node;
 
 /// A backup matters most when a site is lost, so it does not wait long for one.
@@ -53,7 +47,7 @@ pub(super) fn routes() -> Router<Arc<Node>> {
 /// The id of the backup or release that the layout was started from, if any.
 async fn origin(call: Call, State(node): State<Arc<Node>>) -> Result<Json<Option<u64>>, Problem> {
     call.user.require(Role::Administrator)?;
-    Ok(Json(Seed::id_in(&*node.latest_register().await?)))
+    Ok(Json(super::seeds::source_in(&*node.latest_register().await?)))
 }
 
 async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Response, Problem> {
@@ -113,6 +107,7 @@ async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Respons
         false => Recorded::Damaged,
     };
     let (register, is_current) = releases::freshest(&node).await?;
+    let is_current = is_current && !crate::split::is_split(&node).await;
     let time = utc(inspect(&node, Server::date_us).await?);
 
     let mut files = Vec::new();
@@ -284,90 +279,4 @@ async fn settled_layout(node: &Node, extent: (Vector, u64)) -> Result<(Layout, V
     };
     node.send(Input::Visit(Lane::Trailing, Box::new(move |worker, _| worker.when_settled(0, clone))));
     answer.await.map_err(|_| Problem::unavailable("the server is busy"))
-}
-
-/// A backup that has been checked and loaded, to make data folders from.
-pub struct Restore {
-    backup: Backup,
-    layout: Layout,
-    seed: Seed,
-    /// Whether it starts a cluster, and not a later layout of one.
-    is_first: bool,
-}
-
-impl Restore {
-    /// Reads a backup, or says what is wrong with it.
-    pub fn read(path: &Path) -> Result<Self> {
-        Self::read_as(path, true)
-    }
-
-    /// The same for a later layout, whose users are the cluster's.
-    pub fn read_as_later(path: &Path) -> Result<Self> {
-        Self::read_as(path, false)
-    }
-
-    fn read_as(path: &Path, is_first: bool) -> Result<Self> {
-        let backup = Backup::open(path)?;
-        let layout = backup.layout()?;
-        // Each of the history's files stands for a batch, and what it lacked is still lacking.
-        let Manifest { history, history_missing, register, .. } = &backup.manifest;
-        let batches = (history.len() as u64).saturating_add(*history_missing).clamp(1, u32::MAX.into());
-        let record = backup.record().next().map(|it| anyhow::Ok(Record::decode(&it?)?)).transpose()?;
-        let mut record = record.unwrap_or_default();
-        let may_be_behind = !backup.manifest.has_every_site && !backup.manifest.vouches_for_record();
-        if backup.manifest.has_lost_record()
-            || may_be_behind && record.changes().last_cut_us() < layout.latest_time()
-        {
-            record.skip_to(layout.latest_time());
-        }
-        let records =
-            register.iter().filter(|(key, _)| is_first || !key.starts_with(loft_access::Users::PREFIX));
-        // An earlier release's backup does not say so, but a layout that began with nothing is no sister.
-        let says = |wanted: &str| register.iter().any(|(key, _)| key == wanted);
-        let bare = Some(sister::forgotten()).filter(|(key, _)| !says(Seed::KEY) && !says(key));
-        let records = records.cloned().chain([super::restores::unmarked()]).chain(bare);
-        let seed = Seed::new(backup.id(), batches, &layout, record, records).map_err(anyhow::Error::msg)?;
-        Ok(Self { backup, layout, seed, is_first })
-    }
-
-    /// What it holds.
-    pub fn manifest(&self) -> &Manifest {
-        &self.backup.manifest
-    }
-
-    /// Makes the data folder of one server of a new cluster.
-    pub fn create_folder(&self, cluster: &ClusterFile, name: &str, dir: &Path) -> Result<()> {
-        let create = || -> Result<()> {
-            // The old cluster's servers would take these for their own peers, with other rulings of the same numbers.
-            ensure!(
-                !self.is_first || cluster.cluster != self.manifest().cluster,
-                "the backup is of this very cluster; make a new cluster file with `loft init`, and restore into that"
-            );
-            Store::create_with(Folder::lock(dir)?, &identity(cluster, name), |store| {
-                self.backup.record().skip(1).try_for_each(|volume| Seed::plant_volume(store, volume?))?;
-                self.seed.plant(store)?;
-                self.restore_history(&History::open(dir, Limits::within(u64::MAX))?)?;
-                let vault = Vault::open(dir)?;
-                for file in self.backup.files() {
-                    file.and_then(|(state, file)| vault.write(state, &file))?;
-                }
-                Ok(())
-            })
-        };
-        create().with_context(|| format!("cannot restore into {}", dir.display()))
-    }
-
-    fn restore_history(&self, history: &History) -> io::Result<()> {
-        let vector = self.seed.vector();
-        if self.manifest().history.is_empty() {
-            return history.begin_at(&self.layout, vector);
-        }
-        // What it lacked comes before the last file, and so passes the retention with that.
-        let last = vector.iter().next().expect("a seed has one stream");
-        let numbers = (1..self.manifest().history.len() as u64).chain([last.seq]);
-        self.backup
-            .history()
-            .zip(numbers)
-            .try_for_each(|(file, seq)| history.restore(file?, last.stream, seq))
-    }
 }

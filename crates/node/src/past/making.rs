@@ -25,7 +25,7 @@ use loft_formats::with_problems;
 use loft_layout::Layout;
 use loft_piping::ProblemKind;
 use loft_query::Query;
-use loft_release::{Contents, Deletion, Release, key_of, utc};
+use loft_release::{Contents, Entry, Release, key_of, utc};
 use loft_roster::Stage;
 use loft_server::{Agreement, Found, Point, Register, RegisterError, Roster, Server, Write, short_sites};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -228,9 +228,11 @@ fn unaccepted(problems: Vec<loft_piping::Problem>) -> Problem {
 
 fn require_free(register: &Register, name: &str) -> Result<(), Problem> {
     let Some(stored) = register.get(&key_of(name)) else { return Ok(()) };
-    let message = match serde_json::from_slice::<Deletion>(&stored.value) {
-        Ok(_) => format!("there was a release {name}, and a name is never used twice"),
-        Err(_) => format!("there is a release {name} already, and a release never changes"),
+    let message = match serde_json::from_slice(&stored.value) {
+        Ok(Entry::Deleted(_) | Entry::Shared(_)) => {
+            format!("there was a release {name}, and a name is never used twice")
+        }
+        _ => format!("there is a release {name} already, and a release never changes"),
     };
     Err(refused("exists", message))
 }

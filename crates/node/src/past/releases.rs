@@ -16,7 +16,10 @@ use loft_api::{Call, Download, Problem, ProblemListing, Turn, take_export_option
 use loft_exchange::{ExportOptions, Format};
 use loft_layout::{DecodeError, Layout};
 use loft_query::Query;
-use loft_release::{AREA, Deletion, Digest, Release, Vault, check_name, check_note, check_part, key_of, utc};
+use loft_release::{
+    AREA, Deletion, Digest, Entry, Release, SharedName, Vault, check_name, check_note, check_part, key_of,
+    utc,
+};
 use loft_server::{Register, RegisterError, Write};
 use serde::Deserialize;
 use serde_json::json;
@@ -57,14 +60,6 @@ pub(super) async fn freshest(node: &Node) -> Result<(Arc<Register>, bool), Probl
     Ok((node.register.read().map_err(register_problem)?, is_current))
 }
 
-/// What the register has under a name.
-#[derive(Deserialize)]
-#[serde(untagged)]
-enum Entry {
-    Kept(Box<Release>),
-    Deleted(Deletion),
-}
-
 /// A name's entry and its version. A name never stands for another state, so a release that is here is right, though it
 /// may have been deleted since. Only an arbiter can show that there is none.
 async fn entry(node: &Node, name: &str) -> Result<(Entry, u64), Problem> {
@@ -92,7 +87,12 @@ pub(super) async fn find(node: &Node, name: &str) -> Result<Release, Problem> {
             "deleted",
             format!("{deleted_by} deleted release {name} at {deleted_at}; its digest was {digest}"),
         )),
+        Entry::Shared(shared) => Err(ambiguous(&shared)),
     }
+}
+
+fn ambiguous(shared: &SharedName) -> Problem {
+    Problem::new(StatusCode::CONFLICT, "conflict", shared.to_string())
 }
 
 /// A release's snapshot, checked.
@@ -204,6 +204,7 @@ async fn delete(call: Call, State(node): Asked, Path((_, name)): Named) -> Resul
         let (Release { name, contents, .. }, version) = match entry(&node, &name).await? {
             (Entry::Kept(release), version) => (*release, version),
             (Entry::Deleted(deletion), _) => return Ok(Json(deletion)),
+            (Entry::Shared(shared), _) => return Err(ambiguous(&shared)),
         };
         let deleted_at = utc(super::inspect(&node, loft_server::Server::date_us).await?);
         let deletion =

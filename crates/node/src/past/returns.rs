@@ -3,13 +3,15 @@
 //! The release's maker writes an open [`Return`] with its name, and the arbiter fills that in. The returning edits are read from
 //! the log as soon as they are visible, since settlement lets it be trimmed.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use loft_api::Problem;
 use loft_exchange::{Outcome, Return};
 use loft_layout::{Edit, Layout};
-use loft_release::{Release, changed_on_return};
+use loft_release::{Entry, Release, changed_on_return, key_of};
 use loft_server::{Panel, Register, Server, Write, read_edits};
 use loft_wire::Vector;
 use tokio::time::{sleep, timeout};
@@ -50,6 +52,29 @@ pub(super) fn awaiting(register: &Register, release: &Release, had: &Vector) -> 
 /// Those that go with its deletion.
 pub(super) fn forgetting(register: &Register, name: &str) -> [Write; 2] {
     writing(register, name, None, None)
+}
+
+/// Has the records of a split register's sides follow their releases, which `values` may have renamed or deleted.
+pub(crate) fn reconcile(sides: &[Arc<Register>], values: &mut BTreeMap<String, Bytes>) {
+    for (side, record) in sides.iter().flat_map(|side| all(side).into_iter().map(move |it| (side, it))) {
+        let (name, key) = (&record.release, key_of(&record.release));
+        let Some(Ok(Entry::Kept(release))) = side.get(&key).map(|it| serde_json::from_slice(&it.value))
+        else {
+            continue;
+        };
+        let own = match serde_json::from_slice(&values[&key]) {
+            Ok(Entry::Kept(_)) => continue,
+            Ok(Entry::Shared(_)) => Some(loft_release::own_name(name, release.contents.digest)),
+            _ => None,
+        };
+        [AREA, HAD_AREA].iter().for_each(|area| _ = values.remove(&format!("{area}{name}")));
+        if let Some(own) = own {
+            let had = side.get(&format!("{HAD_AREA}{name}"));
+            values.extend(had.map(|it| (format!("{HAD_AREA}{own}"), it.value.clone())));
+            let renamed = serde_json::to_vec(&Return { release: own.clone(), ..record.clone() });
+            values.insert(format!("{AREA}{own}"), renamed.expect("it is plain data").into());
+        }
+    }
 }
 
 pub(super) async fn watch(node: Arc<Node>) {

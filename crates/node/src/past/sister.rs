@@ -1,22 +1,18 @@
-//! Making a new layout's data folders from another layout's release, and ridding an older sister of its hidden values.
+//! Making a new layout's seed from another layout's release, and ridding an older sister of its hidden values.
 
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
 use loft_api::Problem;
-use loft_cluster::ClusterFile;
-use loft_history::{History, Limits};
+use loft_directory::Seeding;
 use loft_layout::{Edit, Layout, Op, Ruling, Writer};
 use loft_record::Record;
 use loft_server::{Register, RegisterError, Seed};
-use loft_store::{Folder, Store};
 use loft_wire::{StreamId, Vector};
 
 use super::inspect;
-use crate::members::identity;
 use crate::process::Node;
 
 /// Where the register has the time of the last edit that came with the release. A backup takes that along.
@@ -30,29 +26,18 @@ pub(super) fn inherited_us(register: &Register) -> u64 {
     register.get(KEY).and_then(|it| serde_json::from_slice(&it.value).ok()).unwrap_or_default()
 }
 
-/// The folder of one server. It has the release's state, and no freezes, comments, branches, history, releases or inboxes.
-pub fn create_folder_from(
-    snapshot: &[u8],
-    is_bare: bool,
-    cluster: &ClusterFile,
-    name: &str,
-    dir: &Path,
-) -> Result<()> {
+/// It has the release's state, and no freezes, comments, branches, history, releases or inboxes.
+pub fn seed_of_release(snapshot: &[u8], is_bare: bool, seeding: &Seeding) -> Result<Seed> {
     let (mut layout, mut records) = (thawed(Layout::load(snapshot)?), vec![crate::open_ends::done()]);
     if is_bare {
         layout.forget_unshown();
         records.push((KEY.into(), layout.latest_time().to_string().into()));
     }
-    let id = u64::from_le_bytes(*layout.digest().first_chunk().expect("a digest is longer")).max(1);
-    let seed =
-        Seed::new(id, 1, &layout, Record::default(), records.into_iter()).map_err(anyhow::Error::msg)?;
-    Store::create_with(Folder::lock(dir)?, &identity(cluster, name), |store| {
-        seed.plant(store)?;
-        Ok(History::open(dir, Limits::within(u64::MAX))?.begin_at(&layout, seed.vector())?)
-    })
+    let id = seeding.is_by_each().then(|| Seed::short_hash(&layout.digest()));
+    Seed::new(id, 1, &layout, Record::default(), records.into_iter()).map_err(anyhow::Error::msg)
 }
 
-/// None of a sister's blocks has gone to fabrication. Every server comes to the same state.
+/// None of a sister's blocks has gone to fabrication.
 fn thawed(mut layout: Layout) -> Layout {
     layout.clear_posts();
     let writer = Writer::from_random(1);

@@ -6,6 +6,7 @@
 //! - Its size is bounded, and so is each area's: the keys that are the same up to the first `/`.
 
 mod requests;
+mod split;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Included, Unbounded};
@@ -15,6 +16,7 @@ use loft_wire::Level;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::requests::{Requests, send_to_arbiter};
+pub use self::split::Spell;
 
 const MAX_KEY_BYTES: usize = 256;
 const MAX_VALUE_BYTES: usize = 64 << 10;
@@ -148,7 +150,8 @@ impl Register {
         if self.outcome(change.id).is_some() {
             return;
         }
-        let outcome = self.check(&change.writes).map(|()| self.write(&change.writes));
+        let writes = &change.writes;
+        let outcome = self.repair(writes).unwrap_or_else(|| self.check(writes).map(|()| self.write(writes)));
         if self.outcomes.len() == KEPT_OUTCOMES {
             self.outcomes.pop_front();
         }
@@ -163,6 +166,10 @@ impl Register {
         if writes.iter().any(|write| self.version_of(&write.key) != write.expected) {
             return Err(RegisterError::Conflict);
         }
+        self.check_room(writes)
+    }
+
+    fn check_room(&self, writes: &[Write]) -> Result<(), RegisterError> {
         let mut after: BTreeMap<&str, Option<&Bytes>> = BTreeMap::new();
         after.extend(writes.iter().map(|write| (write.key.as_str(), write.value.as_ref())));
         let kept = self.under("").filter(|(key, _)| !after.contains_key(key));

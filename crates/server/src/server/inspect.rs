@@ -12,7 +12,7 @@ use crate::interim::has_majority_without;
 use crate::item::BySource;
 use crate::ledger::Reach;
 use crate::shelf::Room;
-use crate::{Forks, Inquiry, Panel, Register, Role, Roster, Stage, Status};
+use crate::{Forks, Inquiry, Panel, Register, Role, Roster, Spell, Stage, Status};
 
 const OUT_OF_ROOM: &str = "the disk has only the room that settlement will need: end its wait, or add space";
 
@@ -30,6 +30,12 @@ impl Server {
     /// The register after the visible rulings, once the server has caught up.
     pub fn register(&self) -> Option<&Arc<Register>> {
         self.cx.is_member().then(|| &self.cx.replica.ledger().rulings.register)
+    }
+
+    /// The rulings after which its register is known to have been as it is now.
+    pub fn register_spell(&self) -> Spell {
+        let rulings = &self.cx.replica.ledger().rulings;
+        Spell { from: rulings.unwritten_since.unwrap_or(rulings.count), to: rulings.count }
     }
 
     /// Every visible batch and ruling, with sealed streams listed, and the time of the newest edit among them.

@@ -30,5 +30,6 @@ mod room;
 mod safe;
 mod saving;
 mod scrub;
+mod split;
 mod verdicts;
 mod waiting;

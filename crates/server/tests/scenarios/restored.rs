@@ -1,7 +1,8 @@
 //! Clusters that start from a backup.
 
 use loft_authoring::Authoring;
-use loft_layout::{Layout, Writer};
+use loft_layout::raw::RECORDED_RANKS;
+use loft_layout::{Edit, Field, Layout, Op, Ref, Value, Writer};
 use loft_server::{Lane, Notice, Seed};
 
 use crate::cluster::{Cluster, SECOND, STEP_US};
@@ -11,7 +12,7 @@ fn seed(id: u64) -> Seed {
     let mut layout = Layout::new();
     layout.author(Writer::from_random(99), SECOND, &create("A", 1)).unwrap();
     Seed::new(
-        id,
+        None,
         1,
         &layout,
         Default::default(),
@@ -159,4 +160,37 @@ fn a_restored_site_saves_nothing_until_most_servers_show_the_same_backup() {
     assert!(!cluster.status(0).serving);
     (1..3).for_each(|at| cluster.restore(at, &seed(7)));
     assert_restored(&mut cluster);
+}
+
+#[test]
+fn seeds_that_differ_in_one_record_or_one_noted_rank_do_not_mix() {
+    let seed = |rank, records: &[&str]| {
+        let mut layout = Layout::new();
+        let writer = Writer::from_random(99);
+        layout.author(writer, SECOND, &create("A", 1)).unwrap();
+        let (shape, field) = (
+            Ref::new(layout.shape("A").unwrap().id(), Default::default()),
+            Field::Number(RECORDED_RANKS[2].into()),
+        );
+        let ops = vec![Op::Write { shape, field, value: Value::Number(rank) }];
+        layout.apply(&Edit { writer, seq: 2, time: 2 * SECOND, ops });
+        layout.solve();
+        let records = records.iter().map(|&key| (key.into(), "true".into()));
+        (
+            Seed::new(None, 1, &layout, Default::default(), records).unwrap(),
+            layout.digest(),
+            layout.ranks_digest(),
+        )
+    };
+    let (usual, digest, ranks) = seed(1, &[]);
+    assert_eq!((seed(2, &[]).1 == digest, seed(2, &[]).2 == ranks), (true, false));
+    for (other, ..) in [seed(1, &["upgrade/more"]), seed(2, &[])] {
+        let mut cluster = Cluster::unstarted(1, 3, |_| {});
+        cluster.restore(0, &usual);
+        cluster.restore(1, &Seed::decode(&seed(1, &[]).0.encode()).unwrap());
+        cluster.restore(2, &other);
+        cluster.until("two serve", |it| (0..2).all(|at| it.status(at).serving));
+        cluster.run(SECOND);
+        assert!(cluster.status(2).problem.unwrap().contains("not from the same backup"));
+    }
 }

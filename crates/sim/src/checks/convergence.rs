@@ -14,6 +14,11 @@ pub fn equal(who: &str, layout: &Layout, rebuilt: &Layout) -> Checked {
         "{who} differs from a rebuild of its edits: {}",
         difference(&export(layout), &export(rebuilt))
     );
+    ensure!(
+        layout.ranks_digest() == rebuilt.ranks_digest(),
+        Check::Convergence,
+        "{who} has other noted ranks than a rebuild of its edits"
+    );
     Ok(())
 }
 

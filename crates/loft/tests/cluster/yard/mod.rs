@@ -21,7 +21,7 @@ use serde_json::Value;
 
 use crate::harness::{Api, Cluster, Copy, eventually, failure_of, loft};
 
-fn command(file: &Path, words: &str) -> Command {
+pub(crate) fn command(file: &Path, words: &str) -> Command {
     let mut command = loft();
     command.current_dir(file.parent().unwrap()).args(words.split(' ')).arg("--cluster").arg(file);
     command

@@ -50,7 +50,8 @@ fn a_sister_that_began_as_in_0_4_0_forgets_its_hidden_values_by_itself() {
     let folder = cluster.dir().join("a-1/layouts/sister/a-1");
     std::fs::remove_dir_all(&folder).unwrap();
     let sister = loft_cluster::ClusterFile { layout: "sister".into(), ..cluster.file.clone() };
-    loft_node::create_folder_from(&release, false, &sister, "a-1", &folder).unwrap();
+    let seed = loft_node::seed_of_release(&release, false, &loft_directory::Seeding::Each).unwrap();
+    loft_node::create_seeded_folder(&seed, None, &sister, "a-1", &folder).unwrap();
     cluster.reopen(&[]);
 
     let mut early = copy(&file, "sister", "a");
