@@ -1,6 +1,6 @@
 /** What the makers of samples share. They run in a temporary folder, which has a cluster file for each user. */
 
-import { execFileSync } from "node:child_process";
+import { execFileSync, spawnSync } from "node:child_process";
 import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
 import { join, resolve } from "node:path";
@@ -124,3 +124,41 @@ export async function sampleStorage(tab: Tab): Promise<void> {
   const [stored] = (await tab.page.context().storageState({ indexedDB: true })).origins;
   writeFileSync(sample("browser.json"), `${JSON.stringify(stored)}\n`);
 }
+
+export const USERS = ["kari", "ola", "nils"];
+
+export const box = (id: string, x: number, y: number, kind = "box") =>
+  create(id, kind, { x, y, w: 80, h: 60 });
+/** Some commands answer with an exit status that is not 0. */
+export const answer = (line: string) => spawnSync(LOFT, line.split(" "), { encoding: "utf8" }).stdout;
+
+export async function save(user: string, ...edits: Edit[]): Promise<void> {
+  const copy = await open(user);
+  await copy.save(...edits);
+  await copy.end();
+}
+
+export const isCheckpointed = (shape: string) =>
+  ["live", "trailing"].map(
+    (blob) => spawnSync("grep", ["-q", shape, sample(`data/blob.${blob}`)]).status === 0,
+  );
+
+/** A long drag in a small budget puts all so far in the checkpoints. */
+export async function dragUntilCheckpointed(): Promise<void> {
+  const kari = await open("kari");
+  await kari.save(box("Dragged", 0, -5000));
+  for (let part = 1; isCheckpointed("Dragged").includes(false); part++)
+    await kari.save(...Array.from({ length: 500 }, (_, step) => set({ "Dragged.x": part * 1000 + step })));
+  await kari.end();
+}
+
+export async function answers(questions: string[]): Promise<Edit> {
+  const copy = await open("kari");
+  const digest = await copy.save();
+  await copy.end();
+  const inboxes = Object.fromEntries(USERS.map((it) => [it, answer(`inbox --json --cluster ${it}.json`)]));
+  return { digest, inboxes, answers: Object.fromEntries(questions.map((it) => [it, answer(it)])) };
+}
+
+export const writeJson = (name: string, value: Edit) =>
+  writeFileSync(sample(name), `${JSON.stringify(value, null, 1)}\n`);

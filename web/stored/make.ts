@@ -3,7 +3,8 @@
  *
  * A release that changes a format adds a folder to crates/loft/tests/stored. It never rewrites an earlier one.
  * With `browser` after the folder, it writes only a browser's storage and its server's folder, as 0.1.0 and 0.2.0 can.
- * With `teamwork`, it writes what 0.4.0 added, and what that program answered about it. With `plant`, what 0.5.0 added.
+ * With `teamwork`, it writes what 0.4.0 added, and what that program answered about it. With `plant`, what 0.5.0 added,
+ * and with `shop` what 0.6.0 did.
  */
 
 import assert from "node:assert/strict";
@@ -34,6 +35,7 @@ import {
   workApart,
 } from "./kit";
 import { plant } from "./plant";
+import { shop } from "./shop";
 
 /** The first cluster is only there to be restored from. */
 async function firstBackup(address: string): Promise<void> {
@@ -232,7 +234,7 @@ async function main(): Promise<void> {
   const [work, address] = [temporaryFolder(), `127.0.0.1:${await freePort()}`];
   mkdirSync(samples);
   process.chdir(work);
-  const kinds: Record<string, typeof everything> = { browser: browserAlone, teamwork, plant };
+  const kinds: Record<string, typeof everything> = { browser: browserAlone, teamwork, plant, shop };
   await (kinds[process.argv[3]] ?? everything)(address);
   copyFileSync("cluster.json", sample("nodes.json"));
   rmSync(work, { recursive: true });

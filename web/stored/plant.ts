@@ -1,32 +1,38 @@
 /** The sample of what 0.5.0 added: undos that give way, seats and slopes, and deposits. */
 
 import assert from "node:assert/strict";
-import { execFileSync, spawnSync } from "node:child_process";
+import { execFileSync } from "node:child_process";
 import { once } from "node:events";
-import { cpSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { cpSync, rmSync, writeFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Browser } from "playwright-core";
 import type { Point } from "../src/model/calls";
 import { launch } from "../tests/harness/chromium";
-import { LOFT, NativeCopy, start } from "../tests/harness/cluster";
-import { eventually } from "../tests/harness/wait";
+import { LOFT } from "../tests/harness/cluster";
+import { deposit } from "./deposits";
 import {
+  answer,
+  answers,
+  box,
   create,
   define,
   describeCluster,
-  type Edit,
+  dragUntilCheckpointed,
   HISTORY_MS,
+  isCheckpointed,
   loft,
   open,
   sample,
   sampleStorage,
+  save,
   serve,
   set,
   tabOf,
+  USERS,
   workApart,
+  writeJson,
 } from "./kit";
 
-const USERS = ["kari", "ola", "nils"];
 const LIVE = [
   "export",
   "problems --json",
@@ -47,16 +53,6 @@ const PAPERS = [
     `bom --release ${name} --cuts`,
   ]),
 ];
-
-const box = (id: string, x: number, y: number, kind = "box") => create(id, kind, { x, y, w: 80, h: 60 });
-/** Some commands answer with an exit status that is not 0. */
-const answer = (line: string) => spawnSync(LOFT, line.split(" "), { encoding: "utf8" }).stdout;
-
-async function save(user: string, ...edits: Edit[]): Promise<void> {
-  const copy = await open(user);
-  await copy.save(...edits);
-  await copy.end();
-}
 
 /** Nils's undos and his Esc give way to Ola's write, and to the leader of his tie. His move of `C` stands. */
 async function giveWay(browser: Browser, address: string, n: number): Promise<void> {
@@ -172,11 +168,6 @@ async function work(browser: Browser, address: string, n: number): Promise<void>
   plan(n);
 }
 
-const isCheckpointed = (shape: string) =>
-  ["live", "trailing"].map(
-    (blob) => spawnSync("grep", ["-q", shape, sample(`data/blob.${blob}`)]).status === 0,
-  );
-
 /** Nils's tab has not saved a move of `C2`, nor the undo of a saved move of `B2`. */
 async function leaveTab(browser: Browser, address: string): Promise<void> {
   const nils = await tabOf(browser, address, 20_000);
@@ -191,53 +182,6 @@ async function leaveTab(browser: Browser, address: string): Promise<void> {
   await sampleStorage(nils);
 }
 
-async function answers(questions: string[]): Promise<Edit> {
-  const copy = await open("kari");
-  const digest = await copy.save();
-  await copy.end();
-  const inboxes = Object.fromEntries(USERS.map((it) => [it, answer(`inbox --json --cluster ${it}.json`)]));
-  return { digest, inboxes, answers: Object.fromEntries(questions.map((it) => [it, answer(it)])) };
-}
-
-const writeJson = (name: string, value: Edit) =>
-  writeFileSync(sample(name), `${JSON.stringify(value, null, 1)}\n`);
-
-/** Site a holds a deposit that has been released, and one that rests on an edit which only site b has. */
-async function deposit(): Promise<void> {
-  const file = "cut/cluster.json";
-  const up = start([LOFT, ..."up --dir cut --sites 2 --servers 1 --allow-faults".split(" ")]);
-  await up.line();
-  const [, b] = JSON.parse(readFileSync(file, "utf8")).nodes;
-  const cut = (...pairs: string[][]) => writeFileSync("cut/cuts.json", JSON.stringify(pairs));
-  let again: ReturnType<typeof start> | undefined;
-  for (const n of [1, 2]) {
-    const program = start([LOFT, "client", "--site", "b", "--cluster", file]);
-    const copy = new NativeCopy(program, "");
-    await copy.ask({ op: "batch", edits: [box(`Tank${n}`, 1000, 0), box(`Pump${n}`, 3000, 0)] }, "saved");
-    await copy.digest();
-    cut(["a", "b"], ["b", "a"]);
-    await sleep(3000);
-    await copy.ask(box(`Apart${n}`, 0, 0), "saved");
-    process.kill(again?.child.pid ?? b.pid, "SIGKILL");
-    for (const edit of [set({ [`Apart${n}.x`]: 7 }), define(`gap${n}`, `Pump${n}.x = Tank${n}.x + 500`)])
-      assert((await copy.ask(edit, "saved")).unseen);
-    await program.stop();
-    if (n === 2) break;
-    cut();
-    again = start(b.command);
-    await eventually(() => assert.match(loft(`export --cluster ${file}`), /gap1/));
-  }
-  answer(`backup create --cluster ${file} ${sample("unseen.loftbackup")}`);
-  await up.stop();
-  for (const name of ["a-1", "b-1", "nodes.json"])
-    cpSync(`cut/${name}`, sample(`cut/${name}`), { recursive: true });
-  cut();
-  const healed = start([LOFT, "up", "--dir", "cut"]);
-  await healed.line();
-  loft(`export --cluster ${file} -o`, sample("healed.jsonl"));
-  await healed.stop();
-}
-
 /** All that ends in 1 is in the checkpoints, and all that ends in 2 only in the log. */
 export async function plant(address: string): Promise<void> {
   describeCluster("stored-sample", address);
@@ -245,11 +189,7 @@ export async function plant(address: string): Promise<void> {
   for (const user of USERS) loft(`user add ${user} --role editor --out ${user}.json`);
   const browser = await launch();
   await work(browser, address, 1);
-  const kari = await open("kari");
-  await kari.save(box("Dragged", 0, -5000));
-  for (let part = 1; isCheckpointed("Dragged").includes(false); part++)
-    await kari.save(...Array.from({ length: 500 }, (_, step) => set({ "Dragged.x": part * 1000 + step })));
-  await kari.end();
+  await dragUntilCheckpointed();
   await server.stop();
   server = await serve("--dir", sample("data"));
 

@@ -1,6 +1,7 @@
 //! Releases, history and backups, through the commands.
 
 mod activity;
+mod answers;
 mod backups;
 mod catching_up;
 mod damage;
@@ -12,6 +13,7 @@ mod releases;
 mod restored_past;
 mod stored;
 mod stored_plant;
+mod stored_shop;
 mod without;
 
 use std::path::PathBuf;

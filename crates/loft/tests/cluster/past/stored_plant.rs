@@ -2,92 +2,28 @@
 //!
 //! All whose id ends in 1 is in the checkpoints. All that ends in 2 is only in the log, so its cuts are settled again.
 
-use std::collections::BTreeMap;
 use std::fs;
 
-use serde::Deserialize;
-use serde_json::{Value, json};
+use serde_json::json;
 
-use super::stored::{Sample, says_all_of};
-use super::{beside, command, offline, run};
-use crate::harness::{Cluster, Copy, assert_converged, eventually};
+use super::answers::raise;
+use super::stored::Sample;
+use super::{beside, run};
+use crate::harness::{Copy, assert_converged};
 
 const PLANT: Sample = Sample::with_answers("0.5.0");
-
-#[derive(Deserialize)]
-struct Answers {
-    digest: Value,
-    /// By user.
-    inboxes: BTreeMap<String, String>,
-    /// By command.
-    answers: BTreeMap<String, String>,
-}
-
-/// 0.5.0 listed no problem for the number and the text that some shapes have as `steel`.
-fn without_twins(mut lines: Value) -> Value {
-    for line in lines.as_array_mut().into_iter().flatten() {
-        let Some(problems) = line.get_mut("problems").and_then(Value::as_array_mut) else { continue };
-        let is_twin = |it: &mut Value| it["kind"] == "twin" && it["attr"].to_string().contains("steel~text");
-        let twins = problems.extract_if(.., is_twin).count() as u64;
-        if let Some(count) = line.get("count").and_then(Value::as_u64) {
-            line["count"] = (count - twins).into();
-        }
-    }
-    lines
-}
-
-/// JSON may have further fields, and any other text is the same.
-#[track_caller]
-fn assert_says(question: &str, mut command: std::process::Command, old: &str) {
-    let output = command.output().unwrap();
-    let mut new = String::from_utf8_lossy(&output.stdout);
-    if question.starts_with("bom") && !question.contains("--release") {
-        // The live layout's lists have gained a column.
-        new = new.replace(",allowances\r", "\r").replace(",none: no specification\r", "\r").into();
-    }
-    let lines = |text: &str| text.lines().map(str::parse::<Value>).collect::<Result<Value, _>>().ok();
-    let is_widened = question.contains("--json")
-        && lines(old).zip(lines(&new)).is_some_and(|(old, new)| says_all_of(&old, &without_twins(new)));
-    let errors = String::from_utf8_lossy(&output.stderr);
-    assert!(old == new || is_widened, "{question} gives\n{new}{errors}\nand 0.5.0 gave\n{old}");
-}
-
-#[track_caller]
-fn assert_answers(cluster: &Cluster, file: &str) {
-    let old: Answers = serde_json::from_slice(&fs::read(PLANT.path(file)).unwrap()).unwrap();
-    let digest = assert_converged(&mut [cluster.copy("a")]);
-    for (question, answer) in &old.answers {
-        assert_says(question, command(cluster, question), answer);
-    }
-    for (user, inbox) in &old.inboxes {
-        _ = fs::remove_file(beside(cluster, "user.json"));
-        run(cluster, &format!("token create {user} --out user.json"));
-        assert_says(
-            &format!("{user}'s inbox --json"),
-            offline(cluster, "inbox --json --cluster user.json"),
-            inbox,
-        );
-    }
-    assert_eq!(digest, old.digest);
-}
-
-fn raise(cluster: &Cluster) {
-    eventually("the level is raised", || {
-        command(cluster, "cluster upgrade").output().unwrap().status.success()
-    });
-}
 
 #[test]
 fn a_data_folder_of_0_5_0_gives_the_same_answers_before_and_after_the_level_is_raised() {
     let cluster = PLANT.cluster();
-    assert_answers(&cluster, "answers.json");
+    PLANT.assert_answers(&cluster, "answers.json");
     raise(&cluster);
-    assert_answers(&cluster, "answers.json");
+    PLANT.assert_answers(&cluster, "answers.json");
 }
 
 #[test]
 fn a_backup_of_0_5_0_gives_the_same_answers() {
-    assert_answers(&PLANT.new_cluster("--restore", "main.loftbackup"), "answers.json");
+    PLANT.assert_answers(&PLANT.new_cluster("--restore", "main.loftbackup"), "answers.json");
 }
 
 /// The folder's removal is overdue, so settlement goes through the undos that gave way once more.
@@ -99,7 +35,7 @@ fn a_client_folder_of_0_5_0_delivers_its_edits_with_the_same_result_at_either_le
         let folder = beside(&cluster, "laptop");
         PLANT.copy_folder("client", &folder);
         Copy::open_with(&cluster.path(), "a", &["--dir", folder.to_str().unwrap()]).sync();
-        assert_answers(&cluster, "delivered.json");
+        PLANT.assert_answers(&cluster, "delivered.json");
     }
 }
 
