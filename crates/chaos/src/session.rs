@@ -26,6 +26,8 @@ pub struct Seat {
     pub inherits: Option<(Run, usize)>,
     /// The one server that its cluster file lists.
     pub only_server: Option<String>,
+    /// The sites that its cluster file leaves out. Cuts spare clients' links, so this is how one is cut off with its site.
+    pub sites_beyond: Vec<String>,
 }
 
 impl Seat {
@@ -51,7 +53,7 @@ impl<'a> Session<'a> {
         let run = stage.open_run(seat);
         let mut command = Command::new(&stage.loft);
         command.args(["client", "--site", &seat.site, "--cluster"]);
-        command.arg(stage.file_for(run, seat.only_server.as_deref())?);
+        command.arg(stage.file_for(run, seat)?);
         if let Some(folder) = &seat.folder {
             command.arg("--dir").arg(folder);
         }

@@ -53,12 +53,15 @@ impl Stage {
     }
 
     /// Writes a run's own cluster file.
-    pub fn file_for(&self, run: Run, only_server: Option<&str>) -> Result<PathBuf> {
+    pub fn file_for(&self, run: Run, seat: &Seat) -> Result<PathBuf> {
         let path = self.dir.join(format!("run-{run}.json"));
         // Copying first keeps the file's permissions, which guard the secret.
         fs::copy(&self.cluster_file, &path)?;
         let mut cluster: Value = serde_json::from_slice(&fs::read(&path)?)?;
-        let is_listed = |node: &Value| only_server.is_none_or(|name| node["name"] == name);
+        let is_listed = |node: &Value| {
+            seat.only_server.as_ref().is_none_or(|name| node["name"] == **name)
+                && seat.sites_beyond.iter().all(|site| node["site"] != **site)
+        };
         cluster["nodes"].as_array_mut().context("no nodes")?.retain(is_listed);
         if let Some(token) = self.token.get() {
             cluster["secret"] = token.as_str().into();

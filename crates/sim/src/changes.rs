@@ -200,6 +200,13 @@ impl Administrator {
         }
     }
 
+    /// Whether the cluster has ever gone on without a server.
+    pub fn has_missed(&self, server: usize) -> bool {
+        self.rosters
+            .iter()
+            .any(|roster| roster.servers(|it| it == loft_roster::Stage::Missing).any(|it| it == server))
+    }
+
     pub fn roster(&self) -> &Roster {
         self.rosters.last().expect("there is a first")
     }

@@ -2,6 +2,7 @@
 
 use super::{Fault, names};
 use crate::roster::{Node, Roster};
+use crate::session::Seat;
 
 const HUNG_MS: u64 = 1 << 40;
 /// Longer than the silence after which a server gives up on a peer.
@@ -36,6 +37,12 @@ pub struct Outage<'a> {
 }
 
 impl<'a> Outage<'a> {
+    /// The place of a copy at a site. One that crossed a partition would see what its own side lacks, and rightly stay there.
+    pub fn seat_at(&self, site: &str) -> Seat {
+        let cut = self.links.iter().filter(|(from, _)| *from == site && !self.without_verdicts.is_empty());
+        Seat { sites_beyond: cut.map(|(_, to)| to.to_string()).collect(), ..Seat::at(site) }
+    }
+
     /// The death of a machine's rack, and with `at_each_site` of all by that name. Nothing may wait.
     pub fn of_rack(roster: &'a Roster, machine: &Node, at_each_site: bool) -> Self {
         let mut outage = Self { can_sync: true, ..Self::default() };

@@ -17,6 +17,11 @@ use crate::{Forks, Inquiry, Panel, Register, Role, Roster, Spell, Stage, Status}
 const OUT_OF_ROOM: &str = "the disk has only the room that settlement will need: end its wait, or add space";
 
 impl Server {
+    /// Whether it is missing, and runs on a folder that may not be the one with its last edits.
+    pub fn lacks_its_estate(&self) -> bool {
+        self.phase.lacks_its_estate()
+    }
+
     /// Whether it makes the rulings now.
     pub fn is_arbiter(&self) -> bool {
         self.tenure.office().is_some()
