@@ -306,7 +306,10 @@ impl Shelf<'_> {
                     self.step.freezes.retain(|(sign, _)| sign.name != thaw.name);
                     continue;
                 }
-                _ => continue,
+                // Whoever shelves an edit gives these to the live layout.
+                Op::Post(_) | Op::Unpost { .. } | Op::TurnOn(_) => continue,
+                // A hidden write is made again by the request that called for it.
+                Op::Write { .. } | loft_layout::attendant_op!() => continue,
             };
             parts.push(part);
             // The keep of a held attribute ranks at its removal.

@@ -80,7 +80,7 @@ impl LocalCopy {
         }
     }
 
-    /// A comment, or a step of a branch, is only posted or removed again.
+    /// A comment, or a step of a branch, is only posted or removed again, and heights are only turned on again. The rest goes on a branch.
     fn shelve_handed_back(&mut self, now_us: u64) {
         let mut edits = std::mem::take(&mut self.shelving.handed_back);
         // A tab that is closed during a drag leaves such steps behind. One that follows another edit may undo that.
@@ -97,7 +97,12 @@ impl LocalCopy {
                         false => posts.remove(&**name),
                     }
                 }
-                _ => None,
+                &Op::TurnOn(reading) => posts.insert(reading.as_str(), Request::TurnOn(reading)),
+                Op::Create { .. } | Op::Write { .. } | Op::Delete { .. } | Op::Freeze(_) | Op::Thaw(_) => {
+                    None
+                }
+                Op::Define { .. } | Op::Remove { .. } | Op::Check { .. } | Op::Uncheck { .. } => None,
+                Op::Template(_) | loft_layout::attendant_op!() => None,
             };
         }
         for (name, _) in posts.extract_if(.., |&name, _| !self.shelving.reposted.insert(name.into())) {

@@ -190,6 +190,21 @@ macro_rules! note_op {
     };
 }
 
+/// The pattern of those, and of the other ops that no request asks for. An edit that is made again gets its own.
+///
+/// Whatever copies edits names every other kind, so that a new one cannot be dropped in silence.
+#[macro_export]
+macro_rules! attendant_op {
+    () => {
+        $crate::note_op!()
+            | $crate::Op::Heard { .. }
+            | $crate::Op::Start { .. }
+            | $crate::Op::Incidental
+            | $crate::Op::OneValue
+            | $crate::Op::Given { .. }
+    };
+}
+
 /// Whether just one of some ops changes a layout.
 pub fn does_one_thing(ops: &[Op]) -> bool {
     let is_note = |op: &&Op| {

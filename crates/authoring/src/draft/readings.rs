@@ -2,6 +2,7 @@
 
 use loft_layout::raw::PIPE_KIND;
 use loft_layout::{Op, Reading, Reason, Refusal, Value, parse_identity};
+use rustc_hash::FxHashSet;
 
 use super::Draft;
 
@@ -26,30 +27,15 @@ impl Draft<'_> {
             );
             return Err(Refusal::new(Reason::Conflict, cause));
         }
-        let in_use = self.passed_names.get_or_insert(Reading::ALL.map(|it| self.layout.passes_over(it)));
-        in_use[reading as usize] = true;
+        self.passed_names[reading as usize] = true;
         Ok(())
-    }
-
-    /// Notes which names are in use for something else, before the first op that could bring one in.
-    #[inline]
-    pub(super) fn note_names_in_use(&mut self, op: &Op) {
-        let may_add = match op {
-            Op::Write { field, .. } => field.is_further(),
-            _ => matches!(op, Op::Define { .. } | Op::Check { .. }),
-        };
-        if may_add && self.passed_names.is_none() {
-            self.passed_names = Some(Reading::ALL.map(|it| self.layout.passes_over(it)));
-        }
     }
 
     /// What an edit brings in first means what Loft takes it for. What it brings back means what it did.
     pub(super) fn turn_on_what_is_new(&mut self) -> Result<(), Refusal> {
-        let Some(before) = self.passed_names.filter(|_| self.layout.may_turn_on()) else {
-            return Ok(());
-        };
-        for (reading, was_in_use) in Reading::ALL.into_iter().zip(before) {
-            if !was_in_use && self.layout.passes_over(reading) && !self.brings_back() {
+        for (reading, was_in_use) in Reading::ALL.into_iter().zip(self.passed_names) {
+            let is_new = !was_in_use && self.layout.passes_over(reading) && !self.brings_back(reading);
+            if is_new && self.layout.may_turn_on() {
                 self.push(Op::TurnOn(reading))?;
             }
         }
@@ -60,15 +46,23 @@ impl Draft<'_> {
     pub(super) fn is_height(&self, shape: u32, field: &str) -> bool {
         self.layout.raw().kind(shape) == PIPE_KIND
             && Reading::Heights.names()[..2].contains(&field)
-            && self.layout.would_read(Reading::Heights)
+            && (self.layout.reads(Reading::Heights)
+                || self.layout.may_turn_on() && !self.passed_names[Reading::Heights as usize])
     }
 
-    fn brings_back(&self) -> bool {
+    /// Whether the edit mends a freeze, or has a shape return that had such an attribute. What that is given after its origin is new.
+    fn brings_back(&self, reading: Reading) -> bool {
+        let mut having = FxHashSet::default();
         self.ops.iter().any(|op| match op {
-            Op::Write { field, value: Value::Text(origin), .. } if field.is_origin() => {
-                parse_identity(origin).is_some_and(|it| self.layout.has_seen(it))
+            Op::Write { shape, field, value: Value::Text(origin) } if field.is_origin() => {
+                having.contains(&shape.resolve(self.context.edit))
+                    && parse_identity(origin).is_some_and(|it| self.layout.has_seen(it))
             }
-            _ => matches!(op, Op::Freeze(_)),
+            Op::Write { shape, field, .. } if Reading::of_name(field.name()) == Some(reading) => {
+                having.insert(shape.resolve(self.context.edit));
+                false
+            }
+            _ => matches!(op, Op::Freeze(freeze) if freeze.mends().is_some()),
         })
     }
 }

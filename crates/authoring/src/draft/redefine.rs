@@ -26,7 +26,6 @@ impl Draft<'_> {
         self.exposed.own.clear();
         let first = self.ops.len();
         for op in ops {
-            self.note_names_in_use(&op);
             self.prepare_undo(self.next_priority(), &op);
             self.ops.push(op);
         }

@@ -35,7 +35,6 @@ impl Draft<'_> {
             let Some((name, op)) = name.and_then(|name| Some((name, self.bind_untied(item)?))) else { break };
             self.has_gathered.iter_mut().for_each(|it| **it = true);
             let id = self.admit(&op)?;
-            self.note_names_in_use(&op);
             self.undo.push(Undo::DropConstraint(id));
             self.ops.push(op);
             names.insert(name);

@@ -502,6 +502,48 @@ fn in_any_other_layout_the_first_edit_that_has_them_turns_them_on() {
 }
 
 #[test]
+fn they_count_however_the_first_comes() {
+    let define = |eq: &str| json!({"op": "define", "constraint": "top", "eq": eq});
+    let (rise, batch) =
+        (json!({"op": "set", "values": {"P.z2": 400}}), |it| json!({"op": "batch", "edits": it}));
+    let ways = [
+        define("P.z2 := 400"),
+        define("P.z2 = 400"),
+        define("P.z2 := P.z1 + P.x2 + 100"),
+        batch(json!([{"op": "check", "check": "k", "rule": "P.z2 >= 0"}, rise])),
+        batch(json!([rise, {"op": "freeze", "freeze": "block", "shapes": ["P"]}])),
+    ];
+    let pipe = json!({"op": "create", "shape": "P", "kind": "pipe", "x2": 300, "bore": 50});
+    for way in ways {
+        let mut layout = Layout::new();
+        edit(&mut layout, pipe.clone());
+        edit(&mut layout, way.clone());
+        assert_eq!(said(&layout), ["500 none: no specification"], "{way}");
+    }
+    let mut layout = Layout::new();
+    edit(&mut layout, batch(json!([pipe, define("P.spec := \"CS150\"")])));
+    assert!(layout.reads(Reading::Specs));
+}
+
+#[test]
+fn a_shape_that_returns_has_heights_that_count_only_if_it_had_none() {
+    for (had, counts) in [(json!({"z2": 7}), false), (json!({}), true)] {
+        let mut pipe = json!({"op": "create", "shape": "P", "kind": "pipe", "x2": 300});
+        pipe.as_object_mut().unwrap().extend(had.as_object().unwrap().clone());
+        let [pipe, rise] = [pipe, json!({"op": "set", "values": {"P.z1": 400}})]
+            .map(|it| loft_formats::parse_edit(&it.to_string()).unwrap());
+        let (mut layout, writer) = (Layout::new(), Writer::from_random(1));
+        layout
+            .author(writer, 0, &Request::Batch(vec![Request::LeaveOff(Reading::Heights), pipe.clone()]))
+            .unwrap();
+        let origin = Request::Origin { shape: "P".into(), origin: layout.shape("P").unwrap().id() };
+        edit(&mut layout, json!({"op": "delete", "shape": "P"}));
+        layout.author(writer, 0, &Request::Batch(vec![pipe, origin, rise])).unwrap();
+        assert_eq!(layout.reads(Reading::Heights), counts);
+    }
+}
+
+#[test]
 fn a_slight_turn_is_taken_in_one_weld() {
     let falling = |fall: i64, bore| piping(&[MAIN, ([2000, 0, 0], [4000, 0, -fall], bore)]);
     assert_eq!(cuts(&falling(20, 50)), ["A 1999 weld", "B weld 1999.1"]);

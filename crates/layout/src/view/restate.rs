@@ -101,13 +101,8 @@ impl Layout {
                     Some(Ok(Request::Post { name: post.name.to_string(), body: post.body.clone() }))
                 }
                 Op::Unpost { name, .. } => Some(Ok(Request::Unpost { name: name.to_string() })),
-                Op::Heard { .. }
-                | Op::Start { .. }
-                | crate::note_op!()
-                | Op::Incidental
-                | Op::OneValue
-                | Op::TurnOn(_)
-                | Op::Given { .. } => None,
+                &Op::TurnOn(reading) => Some(Ok(Request::TurnOn(reading))),
+                crate::attendant_op!() => None,
             });
             if let Op::Create { name, .. } | Op::Define { name, .. } | Op::Check { name, .. } = op {
                 made.insert(id, name.to_string());

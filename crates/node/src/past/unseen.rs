@@ -1,7 +1,7 @@
 //! Keeping in a backup the edits that were saved `unseen`.
 //!
-//! Its layout lacks what they rest on. So they go on a branch for each user, as edits that are handed back do. Comments, steps
-//! and thaws cannot go on a branch, and move nothing, so the layout takes those.
+//! Its layout lacks what they rest on. So they go on a branch for each user, as edits that are handed back do. Comments, steps,
+//! thaws and what is turned on cannot go on a branch, and move nothing, so the layout takes those.
 
 use std::collections::BTreeMap;
 
@@ -18,8 +18,15 @@ pub(super) fn keep(layout: &mut Layout, mut unseen: Vec<Edit>, apart_us: u64) ->
     let (mut by_author, mut gained) = (BTreeMap::<Author, Vec<Edit>>::new(), Vec::new());
     for edit in unseen {
         let author = Author::of_writer(edit.writer.get());
-        let direct = Vec::from_iter(edit.ops.iter().filter_map(direct_request));
-        match author.filter(|_| direct.is_empty() || edit.ops.iter().any(goes_on_a_branch)) {
+        let (mut direct, mut has_steps) = (Vec::new(), false);
+        for op in &edit.ops {
+            match place_of(op) {
+                Place::Layout(request) => direct.push(request),
+                Place::Branch => has_steps = true,
+                Place::Nowhere => {}
+            }
+        }
+        match author.filter(|_| direct.is_empty() || has_steps) {
             Some(author) => {
                 let made =
                     direct.iter().filter_map(|it| layout.author(writer_of(author), edit.time, it).ok());
@@ -49,23 +56,30 @@ fn writer_of(author: Author) -> Writer {
     Writer::from_random(author.writer(rand::random()))
 }
 
-fn direct_request(op: &Op) -> Option<Request> {
-    match op {
-        Op::Post(post) => Some(Request::Post { name: post.name.to_string(), body: post.body.clone() }),
-        Op::Unpost { name, .. } => Some(Request::Unpost { name: name.to_string() }),
-        Op::Thaw(thaw) => Some(Request::Thaw { freeze: thaw.name.clone() }),
-        _ => None,
-    }
+enum Place {
+    Layout(Request),
+    Branch,
+    Nowhere,
 }
 
-fn goes_on_a_branch(op: &Op) -> bool {
-    use Op::{Check, Create, Define, Delete, Freeze, Remove, Uncheck, Write};
-    matches!(op, Create { .. } | Write { .. } | Delete { .. } | Freeze(_))
-        || matches!(op, Define { .. } | Remove { .. } | Check { .. } | Uncheck { .. })
+fn place_of(op: &Op) -> Place {
+    match op {
+        Op::Post(post) => {
+            Place::Layout(Request::Post { name: post.name.to_string(), body: post.body.clone() })
+        }
+        Op::Unpost { name, .. } => Place::Layout(Request::Unpost { name: name.to_string() }),
+        Op::Thaw(thaw) => Place::Layout(Request::Thaw { freeze: thaw.name.clone() }),
+        &Op::TurnOn(reading) => Place::Layout(Request::TurnOn(reading)),
+        Op::Create { .. } | Op::Write { .. } | Op::Delete { .. } | Op::Freeze(_) => Place::Branch,
+        Op::Define { .. } | Op::Remove { .. } | Op::Check { .. } | Op::Uncheck { .. } => Place::Branch,
+        Op::Template(_) | loft_layout::attendant_op!() => Place::Nowhere,
+    }
 }
 
 #[cfg(test)]
 mod tests {
+    use loft_layout::Reading;
+
     use super::*;
 
     #[test]
@@ -77,5 +91,13 @@ mod tests {
         keep(&mut layout, vec![edit], 0).unwrap();
         assert_eq!((layout.shape_count(), layout.post("note").map(|it| it.body)), (0, Some("said")));
         assert_eq!(Branch::of(&layout, "unseen-0").compare().after.shape_count(), 1);
+    }
+
+    #[test]
+    fn heights_that_were_turned_on_count() {
+        let edit = Layout::new().author(writer_of(Author(0)), 1_000, &Request::TurnOn(Reading::Heights));
+        let mut layout = Layout::new();
+        keep(&mut layout, vec![edit.unwrap().edit], 0).unwrap();
+        assert!(layout.reads(Reading::Heights));
     }
 }
