@@ -71,9 +71,9 @@ async fn draft_repeat(live: &Live, seal: &Seal, mut call: Call, mut object: Obje
     let branch = call.take_text("branch")?;
     let live = catch_up_for_work(live, &mut call).await?;
     let drafting = async {
-        let (now_us, has_roots) = (live.time_us().await?, live.host.level() >= loft_wire::Level::ROOTS);
+        let now_us = live.time_us().await?;
         let plan = move |layout: &mut Layout| {
-            let work_out = |shown: &Layout| repeat.work_out(shown, rand::random(), has_roots);
+            let work_out = |shown: &Layout| repeat.work_out(shown, rand::random());
             let Repeated { request, copies, left_out } = on_branch(layout, branch.clone(), work_out)??;
             let posted = branch.map(|it| step(layout, &it, now_us, &request)).transpose()?;
             Ok((posted.unwrap_or(request), (copies, left_out)))

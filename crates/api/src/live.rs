@@ -214,13 +214,11 @@ impl Live {
         after: Option<EditId>,
         is_large: bool,
     ) -> Result<Draft, Problem> {
-        let (writers, level) = (self.writers.clone(), self.host.level());
+        let writers = self.writers.clone();
         let draft = move |layout: &mut Layout, Moment { visible, time_us }| {
             let request = request.with_loosening(layout);
             let mut authored = writers.rehearse(author, layout, time_us, &request, after)?;
-            if level >= loft_wire::Level::RULINGS_HAD {
-                authored.state_rulings(visible.rulings);
-            }
+            authored.state_rulings(visible.rulings);
             Ok(Draft::new(authored, visible))
         };
         if is_large || !self.foreseen.is_empty() {
@@ -358,7 +356,6 @@ impl Live {
 
     /// Returns once the edit is saved. After a failure it may be saved or not, and can be sent again.
     pub async fn save(&self, draft: &Draft) -> Result<(), Problem> {
-        self.check_level(draft)?;
         let mut link =
             self.host.connect(Some(draft.id.writer), draft.needs.clone(), Dialled::Opening).await?;
         let (mut unpacker, sent) = (Unpacker::default(), draft.sent());
@@ -397,12 +394,6 @@ impl Live {
                 }
             }
         }
-    }
-
-    fn check_level(&self, draft: &Draft) -> Result<(), Problem> {
-        let is_early =
-            self.host.level() < loft_wire::Level::ROOTS && loft_layout::Edit::takes_roots(&draft.edit);
-        if is_early { Err(loft_layout::Refusal::of_roots().into()) } else { Ok(()) }
     }
 
     /// Has an edit saved unseen, if this server lacks what it rests on. Says whether it is.

@@ -334,9 +334,7 @@ impl Client {
         if let Some(Request::Move { shapes, .. }) = self.given.meant(&self.copy, &naming) {
             repeat.shapes = shapes;
         }
-        let has_roots = self.level() >= loft_wire::Level::ROOTS;
-        let Repeated { request, copies, left_out } =
-            repeat.work_out(self.layout(), rand::random(), has_roots)?;
+        let Repeated { request, copies, left_out } = repeat.work_out(self.layout(), rand::random())?;
         let mut applied = self.edit_as_shown(&request)?;
         applied.left_out.extend(left_out);
         Ok((applied, copies))

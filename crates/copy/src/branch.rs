@@ -95,7 +95,6 @@ impl LocalCopy {
         }
         let branch = self.branch().filter(|_| !is_always_live(request))?.branch(&self.layout);
         let allowed = branch.if_open().and_then(|_| self.check_room(&Request::Batch(Vec::new())));
-        let allowed = allowed.and_then(|()| self.check_level(request));
         self.clock.watch(now_us);
         let time_us = self.server_time(now_us);
         let view = &mut self.on_branch.as_mut()?.view;

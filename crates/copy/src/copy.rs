@@ -191,17 +191,15 @@ impl LocalCopy {
         let author = |layout: &mut Layout| self.author.edit(layout, stamp, request, sight);
         let mut authored = self.layout.authoring_at_level(self.level.0, author)?;
         let goes_on = self.streak.goes_on_with(&authored.edit, self.syncs.last_id());
-        if self.level >= loft_wire::Level::RULINGS_HAD
-            && (!goes_on || authored.edit.named_of_others().next().is_some())
-        {
+        if !goes_on || authored.edit.named_of_others().next().is_some() {
             authored.state_rulings(self.vector.rulings);
         }
         self.layout.keep_in_reserve(authored.state_in_full());
-        let may_get_ahead = self.config.send_unstored && self.level >= loft_wire::Level::JOURNAL_ENDS;
-        let edit = Bytes::from(match may_get_ahead.then(|| self.outbox.take_journal_slot()).flatten() {
-            Some(slot) => authored.edit.encode_after_journal(slot),
-            None => authored.edit.encode(),
-        });
+        let edit =
+            Bytes::from(match self.config.send_unstored.then(|| self.outbox.take_journal_slot()).flatten() {
+                Some(slot) => authored.edit.encode_after_journal(slot),
+                None => authored.edit.encode(),
+            });
         let ticket = self.outbox.push(&authored.edit, edit.clone());
         self.own.await_verdicts(&authored.edit, self.syncs.last_id());
         self.note_own(&authored.edit, ticket);

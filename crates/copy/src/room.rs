@@ -1,15 +1,11 @@
 //! Whether the copy may take one more edit of its own. A refusal changes nothing.
 
 use loft_layout::{Reason, Refusal, Request};
-use loft_wire::{Claims, Level, Role};
+use loft_wire::{Claims, Role};
 
 use crate::{Config, LocalCopy};
 
 impl LocalCopy {
-    pub(crate) fn check_level(&self, request: &Request) -> Result<(), Refusal> {
-        if self.level < Level::ROOTS && request.takes_roots() { Err(Refusal::of_roots()) } else { Ok(()) }
-    }
-
     pub(crate) fn check_room(&self, request: &Request) -> Result<(), Refusal> {
         let refuse = |reason, message: String| Err(Refusal::new(reason, message));
         let Config { max_unsaved_edits, max_unsaved_bytes, max_edits_ahead, max_pending_cut_off, .. } =
@@ -23,7 +19,6 @@ impl LocalCopy {
         {
             return refuse(Reason::ReadOnly, "you can only view this layout".into());
         }
-        self.check_level(request)?;
         if self.unsaved() >= max_unsaved_edits || self.outbox.bytes() >= max_unsaved_bytes {
             let (edits, bytes) = (self.unsaved(), self.outbox.bytes());
             let message =

@@ -45,8 +45,10 @@ pub trait Host {
     /// How many more definitions it would take now.
     fn room_for_definitions(&self) -> usize;
 
-    /// Whether its formulas may use `hypot`, which needs level 8.
-    fn has_roots(&self) -> bool;
+    /// Whether it seats fittings by `hypot`. Only tests of the seats that stored layouts have say no.
+    fn has_roots(&self) -> bool {
+        true
+    }
 }
 
 /// A layout with one writer and no cluster.

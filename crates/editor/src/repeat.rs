@@ -79,7 +79,7 @@ impl Repeat {
     }
 
     /// Has an editor make the copies in a clone of a layout, and gives all that it did as one edit. `seed` chooses the new ids.
-    pub fn work_out(&self, layout: &Layout, seed: u64, has_roots: bool) -> Result<Repeated, Refusal> {
+    pub fn work_out(&self, layout: &Layout, seed: u64) -> Result<Repeated, Refusal> {
         if let Some(name) = self.shapes.iter().find(|it| layout.shape(it).is_none()) {
             return Err(Refusal::new(Reason::Unknown, format!("there is no shape {name:.200}")));
         }
@@ -94,7 +94,7 @@ impl Repeat {
             return Err(Refusal::malformed("name the shapes to repeat"));
         }
         let (mut editor, mut host) = (Editor::new(seed), Solo::new(seed));
-        (host.layout, host.has_roots, host.requests) = (layout.clone(), has_roots, Some(Vec::new()));
+        (host.layout, host.requests) = (layout.clone(), Some(Vec::new()));
         editor.select_named(&host.layout, &self.shapes);
         check(self.copies, self.pitch, editor.selection.len()).map_err(Refusal::malformed)?;
         editor.layout_reloaded(&host.layout);

@@ -164,7 +164,7 @@ impl Layout {
         outcome
     }
 
-    /// Lets `author` make edits for a cluster that may be at level 7. None says [`Op::OneValue`], or changes a type before one
+    /// Lets `author` make edits as level 7 did, for tests of what was stored then. None says [`Op::OneValue`], or changes a type before one
     /// has. Nor does one on a clone that `author` makes.
     pub fn authoring_at_level_7<T>(&mut self, is_at_level_7: bool, author: impl FnOnce(&mut Self) -> T) -> T {
         let before = std::mem::replace(&mut self.is_at_level_7, is_at_level_7);

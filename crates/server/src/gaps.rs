@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use loft_wire::{Level, Vector};
+use loft_wire::Vector;
 
 use crate::context::Context;
 use crate::fetch::{Choice, Purpose, Want};
@@ -177,9 +177,6 @@ fn want(cx: &Context, peer: usize, owed: &Vector, mut had: Holes) -> Want {
     }
     cx.arriving(cx.config.is_near(peer)).flat_map(Holes::stretches).for_each(|stretch| had.insert(stretch));
     let ledger = cx.replica.ledger();
-    if ledger.rulings.register.level() < Some(Level::SHORT_REQUESTS) {
-        return Want::Items { after, upto, had };
-    }
     // The peer expands both, by the seals that it has. Those may be fewer.
     let (upto, mut short) = (upto.beyond(&after), ledger.compact(&after));
     short.join(&after.at_those_of(&upto));

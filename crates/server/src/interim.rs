@@ -8,7 +8,7 @@
 //! replaced while they were cut off take each other for their site, and all in their reach may know no better. So a quest first
 //! waits for a ruling that was made after it began, which follows every change of servers.
 
-use loft_wire::{Level, Vector};
+use loft_wire::Vector;
 
 use crate::context::Context;
 use crate::copies::{Inquiry, Panel, has_due_deposit_in};
@@ -36,9 +36,6 @@ pub enum Indispensable {
     /// The rest could give no verdict.
     #[error("the other sites have no majority of the layout's servers, and nothing is certain without one")]
     Majority,
-    /// Servers of the last release would not take part.
-    #[error("doing without a site needs the cluster's upgrade to be finished")]
-    Level,
 }
 
 /// The search for all that some sites had saved at one moment, with its verdicts.
@@ -82,8 +79,6 @@ impl Quest {
         }
         if !has_majority_without(cx, &sites) {
             return Err(Indispensable::Majority);
-        } else if cx.replica.ledger().rulings.register.level() < Some(Level::INTERIMS) {
-            return Err(Indispensable::Level);
         }
         sites.sort_unstable();
         let panel = Panel::Without(sites.iter().map(|site| 1 << site).sum());
@@ -222,9 +217,8 @@ impl Supplier {
         let (ledger, stride) = (cx.replica.ledger(), cx.config.cut_step_edits.div_ceil(STRIDES_IN_A_STEP));
         self.has_room = sources.shelf.can_spare(2 * PAST_WINDOWS * cx.config.window_bytes as u64);
         let lead_over = |other: &Vector| ledger.vector.batches().lead_over(other);
-        let is_wanted = is_held_up
-            && ledger.rulings.register.level() >= Some(Level::INTERIMS)
-            && lead_over(&ledger.rulings.last_cut().batches) >= STANDING_STRIDES * stride;
+        let is_wanted =
+            is_held_up && lead_over(&ledger.rulings.last_cut().batches) >= STANDING_STRIDES * stride;
         let is_due =
             is_wanted && cx.now_us() >= self.next_nudge_us && lead_over(&ledger.rulings.judged) >= stride;
         let change = is_due.then(|| nudge(cx));

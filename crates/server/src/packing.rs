@@ -2,8 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use loft_wire::Level;
-
 use crate::context::Context;
 use crate::workers::ScrubTask;
 
@@ -39,10 +37,7 @@ impl Packing {
     /// Has the first of some finished segments packed that has not been.
     pub fn tick(&mut self, cx: &mut Context, mut segments: std::ops::Range<u64>) {
         segments.start = segments.start.max(self.sizes.last_key_value().map_or(0, |(last, _)| last + 1));
-        if !self.is_at_work
-            && !segments.is_empty()
-            && cx.replica.ledger().rulings.register.level() >= Some(Level::PACKED_FILES)
-        {
+        if !self.is_at_work && !segments.is_empty() {
             self.is_at_work = true;
             cx.work(ScrubTask::Pack(segments.start));
         }

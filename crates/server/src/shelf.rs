@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use loft_settlement::Retention;
 use loft_store::Position;
-use loft_wire::{Level, Vector};
+use loft_wire::Vector;
 
 use crate::Notice;
 use crate::config::planted;
@@ -297,11 +297,7 @@ impl Shelf {
     }
 
     pub fn scrubbed(&mut self, cx: &mut Context, checkpoint: Arc<Checkpoint>) {
-        let may_file = checkpoint.ledger.rulings.register.level() >= Some(Level::MERGED_DEPOSITS);
-        cx.work(ArchiveTask::Save(
-            checkpoint,
-            may_file.then(|| cx.config.window_bytes.div_ceil(FILES_IN_A_WINDOW)),
-        ));
+        cx.work(ArchiveTask::Save(checkpoint, cx.config.window_bytes.div_ceil(FILES_IN_A_WINDOW)));
         self.saving = Saving::Writing;
     }
 

@@ -134,10 +134,6 @@ impl Host for Timed {
     fn room_for_definitions(&self) -> usize {
         self.copy.room_for_definitions()
     }
-
-    fn has_roots(&self) -> bool {
-        self.copy.level() >= loft_wire::Level::ROOTS
-    }
 }
 
 #[wasm_bindgen]

@@ -25,44 +25,26 @@ impl Level {
     pub const KEPT_CUTS: Self = Self(9);
     /// The first at which a layout's founders take one founder's seed, and registers that have split are repaired.
     pub const ONE_SEED: Self = Self(9);
-    /// The first at which the arbiter rejects the second of two checks that replace one.
-    pub const SOLE_SUCCESSORS: Self = Self(8);
-    /// The first at which a relay is told that its server's time may be behind.
-    pub const TIME_IN_DOUBT: Self = Self(8);
-    /// The first at which a server asks for several volumes of the past at once.
-    pub const SEVERAL_VOLUMES: Self = Self(8);
     /// The first at which ledgers note the edits that are much earlier than their batches, and a cut reads those first.
     pub const STRAGGLERS: Self = Self(8);
-    /// The first at which a request for items leaves out the streams that are sealed.
-    pub const SHORT_REQUESTS: Self = Self(8);
     /// The first at which an edit says how many rulings its author had.
     pub const RULINGS_HAD: Self = Self(8);
     /// The first at which a cut settles an undo as it does any other edit.
     /// Such a cut also knows which writers are one person, and applies only the shapes of a twin's edit that has to move.
     pub const PLAIN_UNDOS: Self = Self(8);
-    /// The first at which formulas and checks have `hypot`, `sqrt`, `round` and `if`.
-    pub const ROOTS: Self = Self(8);
-    /// The first at which an attribute can change between a number and a text, and a name shows only the later of the two.
-    pub const ONE_VALUE: Self = Self(8);
     /// The first at which a cut keeps the past that edits on their way need, and so may pass them for a `sync`.
     pub const HURRIED_CUTS: Self = Self(8);
     /// The first at which a browser stores a token of its own, which a sign-out can end.
     pub const BROWSER_TOKENS: Self = Self(8);
-    /// The first at which an edit may say that its writer's journal ends with the one before.
-    pub const JOURNAL_ENDS: Self = Self(8);
     /// The first at which a server packs the log and the volumes that settlement holds up.
     pub const PACKED_FILES: Self = Self(8);
-    /// The first at which servers work out, and agree on, the layout without an absent site.
-    pub const INTERIMS: Self = Self(8);
     /// The first at which the directory says which rack a machine is in.
     pub const RACKS: Self = Self(8);
     /// The first at which a ledger merges a connection's deposits, and packs their edits.
     pub const MERGED_DEPOSITS: Self = Self(8);
-    /// The first at which a copy answers probes. That goes by its program, since it concerns only its connection.
-    pub const PROBES: Self = Self(8);
     /// The first at which a sign-in that came with no refresh token has a grant.
     pub const GRANTS_FOR_ALL: Self = Self(9);
-    /// The first at which a copy is told whether its user only views. Like probes, that goes by its program.
+    /// The first at which a copy is told whether its user only views. That goes by its program, since it concerns only its connection.
     pub const VIEWING: Self = Self(9);
     /// The first at which a cut keeps what its edits replaced, however many they are. Stored cuts can be older.
     pub const WHOLE_CUTS: Self = Self(7);

@@ -1,8 +1,7 @@
 //! Working on a branch.
 
 use loft_branch::Branch;
-use loft_layout::{Reason, Refusal, Value};
-use loft_wire::{Level, ToCopy};
+use loft_layout::{Refusal, Value};
 
 use crate::script::Script;
 
@@ -13,23 +12,19 @@ fn step(script: &mut Script, value: &str) -> Result<(), Refusal> {
 }
 
 #[test]
-fn a_step_changes_a_type_only_once_the_level_is_raised() {
+fn a_step_changes_a_type() {
     let mut script = Script::open(|_| {});
-    assert!(script.copy.level() < Level::ONE_VALUE);
     let create = Branch::of(script.copy.layout(), "b").create("").unwrap();
     script.copy.edit(script.now_us, &create).unwrap();
     script.copy.go_to_branch(script.now_us, Some("b")).unwrap();
     step(&mut script, "316").unwrap();
-    assert_eq!(step(&mut script, r#""316L""#).unwrap_err().reason, Reason::Forbidden);
 
     let (feed, generation) =
         (script.colleague(&crate::twins::create("C")), script.copy.branch().unwrap().generation());
     script.receive([feed]);
     script.idle_ms(10);
     assert!(script.copy.branch().unwrap().generation() > generation, "the view is laid afresh");
-    assert_eq!(step(&mut script, r#""316L""#).unwrap_err().reason, Reason::Forbidden);
 
-    script.receive([ToCopy::Level(Level::ONE_VALUE)]);
     step(&mut script, r#""316L""#).unwrap();
     assert_eq!(script.copy.shown().get("A.steel"), Some(Value::Text("316L".into())));
 }

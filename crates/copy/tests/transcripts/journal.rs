@@ -213,14 +213,6 @@ fn a_clones_journal_vouches_for_no_edit_of_ones_own() {
 }
 
 #[test]
-fn until_the_level_is_raised_no_edit_speaks_of_the_journal() {
-    let mut script = sending_unstored();
-    script.receive([ToCopy::Level(Level(7))]);
-    (1..=2).for_each(|mm| script.set("A.x", mm));
-    assert_eq!(Vec::from_iter(script.sent.iter().map(|it| Edit::journal_slot(it))), [None; 2]);
-}
-
-#[test]
 fn a_new_run_shows_and_delivers_the_old_runs_edits_first() {
     let mut script = Script::open(|config| config.journal = true);
     script.set("A.x", 1);

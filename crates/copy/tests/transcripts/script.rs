@@ -183,9 +183,7 @@ impl Script {
 
     pub fn saved_by(&mut self, writer: Writer, json: &str) -> ToCopy {
         let request = loft_formats::parse_edit(json).unwrap();
-        let author = |saved: &mut Layout| saved.author(writer, self.epoch_us + self.now_us, &request);
-        let is_at_level_7 = self.copy.level() < loft_wire::Level::ONE_VALUE;
-        let authored = self.saved.authoring_at_level_7(is_at_level_7, author).unwrap();
+        let authored = self.saved.author(writer, self.epoch_us + self.now_us, &request).unwrap();
         self.batch(vec![authored.edit.encode().into()])
     }
 

@@ -341,6 +341,6 @@ fn a_script_is_told_what_the_lock_of_a_related_shape_holds_and_what_its_copies_l
 
     let asked = json!({"shapes": row, "copies": 1, "dy": 500}).to_string();
     let asked = loft_editor::Repeat::read(&mut loft_formats::Object::parse(&asked).unwrap()).unwrap();
-    let left_out = asked.work_out(&desk.host.layout, 7, true).unwrap().left_out;
+    let left_out = asked.work_out(&desk.host.layout, 7).unwrap().left_out;
     assert_eq!(left_out, ["The copy has plain values in place of “D.y := 0”, “D.x = 900”."]);
 }

@@ -197,7 +197,7 @@ fn a_script_gets_what_the_editor_makes_as_one_edit() {
         assert!(repeat(&mut by_hand, "2", &dx.to_string(), &dy.to_string()));
         let asked = json!({"shapes": shapes, "copies": 2, "dx": dx, "dy": dy}).to_string();
         let asked = loft_editor::Repeat::read(&mut loft_formats::Object::parse(&asked).unwrap()).unwrap();
-        let made = asked.work_out(&scripted.host.layout, 7, true).unwrap();
+        let made = asked.work_out(&scripted.host.layout, 7).unwrap();
         scripted.edit(loft_formats::edit_json(&made.request).parse().unwrap());
         scripted.assert_exports(&by_hand.exported(), "repeated");
         assert_eq!(scripted.wrongs(), by_hand.wrongs());
@@ -212,6 +212,6 @@ fn a_script_cannot_repeat_a_row_of_a_specification() {
     desk.edit(json!({"op": "create", "shape": "Row", "kind": loft_piping::spec::ROW_KIND}));
     let asked = json!({"shapes": ["A", "Row"], "copies": 1, "dx": 500}).to_string();
     let asked = loft_editor::Repeat::read(&mut loft_formats::Object::parse(&asked).unwrap()).unwrap();
-    let refusal = asked.work_out(&desk.host.layout, 7, true).err().expect("it is refused");
+    let refusal = asked.work_out(&desk.host.layout, 7).err().expect("it is refused");
     assert_eq!(refusal.message, "Row is a row of a specification, and cannot be repeated");
 }

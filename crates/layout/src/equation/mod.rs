@@ -7,7 +7,6 @@ mod lexer;
 mod linear;
 mod normal;
 mod parser;
-mod roots;
 mod rule;
 mod shift;
 mod template;

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use loft_wire::{HEARTBEAT_US, Level, Nap, ToCopy, Vector};
+use loft_wire::{HEARTBEAT_US, Nap, ToCopy, Vector};
 
 use super::feed::{Needs, Run, Sending, Withheld};
 use super::host::Host;
@@ -44,9 +44,9 @@ pub(super) struct Outlet {
 }
 
 impl Outlet {
-    /// A relay is given no level, since all its copies would wait for it.
-    pub fn new(id: CopyId, now_us: u64, level: Option<Level>) -> Self {
-        let throttle = (level.min(Some(Level::own())) >= Some(Level::PROBES)).then(Throttle::default);
+    /// A relay is not paced, since all its copies would wait for it.
+    pub fn new(id: CopyId, now_us: u64, is_paced: bool) -> Self {
+        let throttle = is_paced.then(Throttle::default);
         Self { id, deferred: Vec::new(), sent_us: now_us, throttle, dozing: None, run: None, has_gap: false }
     }
 

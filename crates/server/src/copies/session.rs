@@ -130,7 +130,7 @@ impl Session {
             queue: VecDeque::new(),
             queue_bytes: 0,
             early: None,
-            outlet: Outlet::new(id, host.now_us(), (!is_relay).then_some(hello.level)),
+            outlet: Outlet::new(id, host.now_us(), !is_relay),
             awaited: None,
             sought: None,
             nudged_us: 0,

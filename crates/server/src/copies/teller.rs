@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use loft_wire::{CAN_SERVE, Hello, Last, Level, NO_ROOM_FOR_DEPOSITS, Position, Suspicion, ToCopy, Vector};
+use loft_wire::{CAN_SERVE, Hello, Last, NO_ROOM_FOR_DEPOSITS, Position, Suspicion, ToCopy, Vector};
 use serde::{Deserialize, Serialize};
 
 use super::intake::Intake;
@@ -16,8 +16,6 @@ use crate::deposits::{Custody, Deposit, Slip};
 use crate::message::Message;
 use crate::{CopyId, Entry};
 
-/// The room for deposits at a server of level 7.
-const UNMERGED_ROOM_BYTES: usize = 256 << 20;
 /// A connection sends no more than a window and one edit before it has an answer.
 const MAX_OPEN_BYTES: usize = 32 * loft_wire::WINDOW_BYTES;
 /// A proxy is allowed a slow line's time for what it has been sent.
@@ -73,17 +71,8 @@ struct Withheld {
     until_us: u64,
 }
 
-impl Context {
-    pub(crate) fn deposit_room_bytes(&self) -> usize {
-        match self.replica.ledger().level() < Level::MERGED_DEPOSITS {
-            true => self.config.deposit_bytes.min(UNMERGED_ROOM_BYTES),
-            false => self.config.deposit_bytes,
-        }
-    }
-}
-
 fn has_room(cx: &Context) -> bool {
-    cx.replica.ledger().deposits.size_bytes() + cx.replica.pending_bytes() < cx.deposit_room_bytes()
+    cx.replica.ledger().deposits.size_bytes() + cx.replica.pending_bytes() < cx.config.deposit_bytes
 }
 
 impl Teller {

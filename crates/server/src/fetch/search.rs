@@ -6,8 +6,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loft_wire::Level;
-
 use super::{Choice, Goods, Purpose, Want};
 use crate::context::Context;
 
@@ -142,8 +140,7 @@ impl Search {
 
     /// A round trip costs the same for a small volume, so others come along while the disk has room.
     fn want(&self, cx: &Context, name: &str, lacking: &[String]) -> Want {
-        let level = cx.replica.ledger().rulings.register.level();
-        if self.purpose != Purpose::Volume || cx.is_cramped || level < Some(Level::SEVERAL_VOLUMES) {
+        if self.purpose != Purpose::Volume || cx.is_cramped {
             return Want::File(name.into());
         }
         let others = lacking.iter().filter(|it| *it != name && !self.has_missed(it)).cloned();

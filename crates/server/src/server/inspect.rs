@@ -168,7 +168,7 @@ impl Server {
             interim_lag_batches: self.interim.lag_batches(),
             unseen_edits: ledger.deposits.count() as u64,
             unseen_bytes: ledger.deposits.size_bytes() as u64,
-            unseen_room_bytes: cx.deposit_room_bytes() as u64,
+            unseen_room_bytes: cx.config.deposit_bytes as u64,
         }
     }
 

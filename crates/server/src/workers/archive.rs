@@ -27,8 +27,8 @@ pub(crate) enum ArchiveTask {
     /// The same, from the one refill at `from`.
     ReadRefill(Read),
     MeasureRoom,
-    /// With the size of a file of deposits, if those may be filed.
-    Save(Arc<Checkpoint>, Option<usize>),
+    /// With the size of a file of deposits.
+    Save(Arc<Checkpoint>, usize),
     /// For a peer, or else for a release.
     ReadDeposits(Option<Reader>, String),
     StoreDeposits(Bytes),
@@ -111,9 +111,7 @@ impl Archive {
             }
             ArchiveTask::Save(checkpoint, file_bytes) => {
                 let mut checkpoint = Arc::unwrap_or_clone(checkpoint);
-                if let Some(file_bytes) = file_bytes {
-                    checkpoint.ledger.deposits.file(&self.folder, safe::PREFIX, file_bytes)?;
-                }
+                checkpoint.ledger.deposits.file(&self.folder, safe::PREFIX, file_bytes)?;
                 self.folder.write_blob(LIVE_BLOB, &stored::encode(&checkpoint))?;
                 results.push(Finished::Blobs(Blobs::of(&self.folder)));
                 Finished::LiveSaved { vector: checkpoint.covered(), ledger: checkpoint.ledger.into() }

@@ -1,6 +1,6 @@
 //! Feeds that are paced by their copies' answers, and second connections that doze.
 
-use loft_wire::{ErrorKind, Level, Nap, ToServer};
+use loft_wire::{ErrorKind, Nap, ToServer};
 
 use crate::cluster::{Cluster, SECOND};
 use crate::copy::{Copy, create, set};
@@ -40,19 +40,14 @@ fn dozing() -> Cluster {
 
 #[test]
 fn only_a_copy_that_owes_an_answer_is_sent_fewer_packets_and_it_gets_every_edit() {
-    let (own, older) = (Level::own(), Level::PROBES.lowest_spoken());
-    for (level, answer, expected) in [
-        (own, Some(ToServer::Echo), 95..=100),
-        (own, Some(ToServer::Unpaced), 95..=100),
-        (older, None, 95..=100),
-        (own, None, 10..=30),
-    ] {
+    for (answer, expected) in
+        [(Some(ToServer::Echo), 95..=100), (Some(ToServer::Unpaced), 95..=100), (None, 10..=30)]
+    {
         let mut reader = Copy::new(2);
-        (reader.level, reader.answer) = (level, answer.clone());
+        reader.answer = answer.clone();
         let mut cluster = with_reader(reader);
         let count = work(&mut cluster, 100);
-        assert!(expected.contains(&count), "{count} at level {level}, with {answer:?}");
-        assert!(level == own || cluster.copies[READER].probes == 0);
+        assert!(expected.contains(&count), "{count} with {answer:?}");
         cluster.run(SECOND / 10);
         assert_eq!(cluster.copies[READER].edits_fed, 100);
     }

@@ -587,7 +587,13 @@ fn forking_again_and_again_reloads_the_cluster_once_a_pause_and_starves_no_sync(
         cluster.edit(twins[1], set("B.x", round as i64));
         cluster.run(SECOND / 2);
         cluster.save(honest[0], set("A.y", round as i64));
-        if round == 0 {
+        // An answer may have a copy reload. It then asks again.
+        let must_reload = cluster.copies[honest[1]].must_reload;
+        if must_reload {
+            cluster.connect(honest[1], 1);
+            cluster.until("it has reloaded", |it| it.copies[honest[1]].is_caught_up);
+        }
+        if round == 0 || must_reload {
             cluster.send(honest[1], ToServer::Sync { id: synced + 1 });
         }
     }

@@ -158,13 +158,6 @@ fn a_cut_that_a_sync_has_asked_for_keeps_the_past_that_an_edit_on_its_way_needs(
 }
 
 #[test]
-fn below_the_level_for_that_it_waits_for_the_edit() {
-    let mut cluster = Cluster::tuned(3, 1, no_past);
-    sync_past_a_removal(&mut cluster);
-    assert_eq!(cluster.status(0).overdue, 0);
-}
-
-#[test]
 fn the_steps_before_that_edits_batch_keep_it_too() {
     let mut cluster = Cluster::tuned(3, 1, no_past);
     cluster.raise();

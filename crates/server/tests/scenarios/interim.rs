@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 
 use loft_layout::{Layout, Value};
-use loft_server::{Config, Indispensable, Lane};
+use loft_server::{Config, Lane};
 
 use crate::arbiter::link;
 use crate::cluster::{Cluster, SECOND};
@@ -37,7 +37,6 @@ fn without_the_east(cluster: &mut Cluster, server: usize) -> Layout {
 /// The east is cut off. A laptop moves A offline, and the west then frees B and works on for minutes.
 pub fn after_a_long_cut(sites: usize) -> (Cluster, usize) {
     let mut cluster = Cluster::tuned(sites, 1, forgetful);
-    assert_eq!(cluster.parts(0).0.seek_without(&["2".into()]).err(), Some(Indispensable::Level));
     cluster.raise();
     let (west, laptop) = link(&mut cluster, 0, 1);
     cluster.isolate(&[2]);

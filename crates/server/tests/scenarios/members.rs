@@ -289,7 +289,11 @@ fn old_servers_stay_until_the_new_have_every_volume_of_past_edits() {
     cluster.save(copy, create("A", 0));
     (0..400).for_each(|value| cluster.save(copy, set("A.x", value)));
     cluster.run(5 * SECOND);
-    cluster.is_lost = |message| format!("{message:?}").starts_with("PeerMessage(Answer(File");
+    cluster.is_lost = |message| {
+        ["File", "Volumes"]
+            .iter()
+            .any(|it| format!("{message:?}").starts_with(&format!("PeerMessage(Answer({it}")))
+    };
     begin(&mut cluster, &[0, 0, 0], &[0, 1, 2]);
     cluster.run(20 * SECOND);
     assert!(cluster.server(3).roster().is_changing() && cluster.status(3).unfinished.is_some());

@@ -217,12 +217,12 @@ fn a_small_disk_that_nobody_knew_of_takes_the_past_once_a_cut_has_made_that_fit(
     let (west, _) = link(&mut cluster, 0, 1);
     flood(&mut cluster, west);
     cluster.run(5 * SECOND);
+    assert!(volume_bytes(&cluster, 0) > DISK_BYTES, "the past fits already");
     cluster.nodes[2].disk_bytes = Some(DISK_BYTES);
     cluster.start(2);
     cluster.run(30 * SECOND);
-    assert_eq!(cluster.status(2).unfinished.as_deref(), Some("copy the stored past"));
-    cluster.save(west, set("A.x", 7));
-    cluster.until("it has the past", |it| it.status(2).unfinished.is_none());
+    assert_eq!(cluster.status(2).unfinished, None, "nobody has edited, so the arbiter must cut unasked");
+    assert!(volume_bytes(&cluster, 2) > 0 && volume_bytes(&cluster, 2) == volume_bytes(&cluster, 0));
 }
 
 #[test]

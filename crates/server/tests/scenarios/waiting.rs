@@ -47,7 +47,7 @@ fn a_site_is_waited_for_past_the_disk_budget_and_for_hours() {
     cluster.isolate(&[2]);
     cluster.step_us = SECOND / 10;
     for _ in 0..200 {
-        drag(&mut cluster, &[west], 1);
+        drag(&mut cluster, &[west], 4);
         cluster.run(40 * SECOND);
     }
     let status = cluster.status(0);
@@ -171,7 +171,11 @@ fn nor_when_its_server_restarts_during_the_cut() {
     cluster.crash(3);
     cluster.start(3);
     cluster.run(10 * SECOND);
-    assert!(cluster.status(3).disk_bytes < before_bytes * 5 / 4, "its disk goes on filling");
+    // A start writes its checkpoints, which is much beside a packed log, but less than one segment.
+    let started_bytes = cluster.status(3).disk_bytes;
+    assert!(started_bytes < before_bytes + 1_000, "it has taken in the backlog");
+    drag(&mut cluster, &[west], 600);
+    assert!(cluster.status(3).disk_bytes < started_bytes * 5 / 4, "its disk goes on filling");
 }
 
 #[test]
