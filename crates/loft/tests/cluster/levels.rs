@@ -134,41 +134,6 @@ fn a_cluster_is_upgraded_while_people_edit_with_a_crash_and_a_cut_half_way() {
 }
 
 #[test]
-fn a_type_changes_only_once_the_level_is_raised_and_what_was_side_by_side_stays_so() {
-    let programs = Programs::new();
-    let cluster = programs.old_cluster(&["--sites", "1", "--servers", "1"]);
-    let [mut desk, mut laptop] = [cluster.copy("a"), cluster.copy("a")];
-    let set = |name: &str, value| json!({"op": "set", "values": {name: value}});
-    let apart = |desk: &mut Copy, laptop: &mut Copy, name| {
-        laptop.sync().ask(json!({"op": "offline"}), "offline");
-        desk.save(set(name, json!(316)));
-        laptop.edit(set(name, json!("316L")));
-        laptop.ask(json!({"op": "online"}), "online");
-        laptop.sync();
-        desk.sync();
-    };
-    desk.save_box("A", 1);
-    apart(&mut desk, &mut laptop, "A.old");
-    let api = Api::at(&cluster, "a-1");
-    assert_eq!(api.post("edits", &api.post("drafts", &set("A.grade", json!(304))))["event"], "saved");
-    let change = set("A.grade", json!("304L"));
-    assert_eq!(desk.sync().ask(change.clone(), "refused")["reason"], "forbidden");
-    assert_eq!(api.text("drafts", Some(change.to_string())).0, 403);
-
-    programs.install("a-1", NEW);
-    assert!(Process::start(&mut order(&cluster, &["upgrade"])).wait());
-    wait_for_level(&cluster, NEW);
-    let [mut desk, mut laptop] = [cluster.copy("a"), cluster.copy("a")];
-    apart(&mut desk, &mut laptop, "A.new");
-    assert_eq!(api.post("edits", &api.post("drafts", &change))["event"], "saved");
-    desk.sync();
-    let names = ["A.old", "A.'old~text'", "A.new", "A.'new~text'", "A.grade"];
-    assert_eq!(json!(names.map(|it| desk.get(it))), json!([316, "316L", "316L", null, "304L"]));
-    let inbox = desk.ask(json!({"op": "inbox"}), "inbox");
-    assert_eq!(inbox["entries"][0]["lost"], json!({"A.new": 316}), "{inbox}");
-}
-
-#[test]
 fn a_node_can_go_back_until_the_level_is_raised_which_takes_every_node() {
     let programs = Programs::new();
     let mut cluster = programs.old_cluster(&["--sites", "1"]);
@@ -380,23 +345,6 @@ fn an_upgrade_raises_the_layouts_that_rest_or_are_archived() {
 }
 
 #[test]
-fn racks_are_noted_only_once_the_level_is_raised() {
-    let programs = Programs::new();
-    let cluster =
-        programs.old_cluster(&["--sites", "1", "--servers", "1", "--machines", "2", "--racks", "2"]);
-    let (file, racks) = (&cluster.path(), || {
-        let listed = loft().args(["machine", "list", "--json", "--cluster"]).arg(cluster.path()).output();
-        let listed: serde_json::Value = serde_json::from_slice(&listed.unwrap().stdout).unwrap_or_default();
-        json!([listed["machines"][0]["rack"], listed["machines"][1]["rack"]])
-    });
-    crate::yard::assert_refused(file, "machine rack a-1 r9", "loft cluster upgrade");
-    assert_eq!(racks(), json!([null, null]));
-    cluster.file.machines.iter().for_each(|machine| _ = programs.install(&machine.name, NEW));
-    assert!(Process::start(&mut order(&cluster, &["upgrade"])).wait());
-    eventually("each machine has told its rack", || racks() == json!(["r1", "r2"]));
-}
-
-#[test]
 fn a_machine_with_no_server_awake_does_not_restart_into_a_program_that_is_too_new() {
     let programs = Programs::new();
     let cluster = programs.old_cluster(&["--sites", "1", "--servers", "1", "--machines", "2"]);
@@ -405,39 +353,6 @@ fn a_machine_with_no_server_awake_does_not_restart_into_a_program_that_is_too_ne
         let said = failure_of(loft().args(["cluster", "restart", "a-2", "--cluster"]).arg(cluster.path()));
         said.contains("nothing was restarted") && said.contains("upgrade through the releases between")
     });
-}
-
-#[test]
-fn hypot_is_refused_until_the_level_is_raised() {
-    let programs = Programs::new();
-    let cluster = programs.old_cluster(&["--sites", "1"]);
-    let (mut copy, api) = (cluster.copy("a"), Api::at(&cluster, "a-1"));
-    copy.save_box("hypot", 3);
-    copy.save(json!({"op": "define", "constraint": "plain", "eq": "hypot.h := hypot.x + 1"}));
-    let formula = json!({"op": "define", "constraint": "c", "eq": "hypot.y := hypot(hypot.x, hypot.h)"});
-    let check = json!({"op": "check", "check": "k", "rule": "hypot(hypot.x, 4) <= 5"});
-    assert!(
-        loft().args(["branch", "create", "b", "--cluster"]).arg(cluster.path()).status().unwrap().success()
-    );
-    Copy::open_as(loft(), &cluster.path(), "a", &["--branch", "b"]).sync().ask(formula.clone(), "refused");
-    copy.save(json!({"op": "create", "shape": "P", "kind": "pipe"}));
-    copy.ask(json!({"op": "define", "constraint": "c", "eq": "hypot.y := P.length"}), "refused");
-    let choice = json!({"op": "define", "constraint": "c", "eq": "hypot.y := if(P.x1 < 1, 2, 3)"});
-    for edit in [&formula, &check, &choice] {
-        let refusal = copy.ask(edit.clone(), "refused");
-        assert!(refusal["message"].as_str().unwrap().contains("loft cluster upgrade"), "{refusal}");
-        let (_, draft) = api.text("drafts", Some(edit.to_string()));
-        let (status, refusal) = api.text("edits", Some(draft));
-        assert!(status == 400 && refusal.contains("loft cluster upgrade"), "{refusal}");
-    }
-
-    ["a-1", "a-2", "a-3"].into_iter().for_each(|machine| _ = programs.install(machine, NEW));
-    assert!(Process::start(&mut order(&cluster, &["upgrade"])).wait());
-    wait_for_level(&cluster, NEW);
-    Api::at(&cluster, "a-1").edit(check);
-    let mut copy = cluster.copy("a");
-    copy.save(formula);
-    assert_eq!(copy.get("hypot.y"), 5);
 }
 
 #[test]

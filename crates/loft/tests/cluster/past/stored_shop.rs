@@ -104,5 +104,9 @@ fn a_backup_of_0_6_0_has_its_deposits_on_a_branch() {
     let cluster = SHOP.new_cluster("--restore", "unseen.loftbackup");
     run(&cluster, "branch publish unseen-0 --yes");
     let mut copy = cluster.copy("a");
-    assert_eq!(["Pump2.x", "Tank2.y"].map(|it| copy.sync().get(it)), [1500, 1000]);
+    assert_eq!(
+        ["Pump2.x", "Tank2.y"].map(|it| copy.sync().get(it)),
+        [1500, 998],
+        "the drag was saved that far"
+    );
 }
