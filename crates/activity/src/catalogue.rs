@@ -37,13 +37,13 @@ impl Subject {
     /// A step's change, its edit if that made something, all that it took away, each shape that it has a part of, and the
     /// origins of those that it deleted. Curtains are one subject.
     pub fn all_of(row: &Replaced) -> impl Iterator<Item = Self> {
-        let placed = row.writes.iter().map(|it| &it.0).chain(row.keeps.iter().map(|it| &it.0));
-        let tied = row.constraints.iter().flat_map(|it| &it.shapes).chain(row.checks().flat_map(|it| it.1));
+        let placed = row.writes.iter().map(|it| it.0).chain(row.keeps.iter().map(|it| it.0));
+        let tied = row.ties().flat_map(|it| it.1);
         let edits = [&row.change].into_iter().chain(row.made().next().map(|_| &row.edit));
-        let gone = row.shapes.iter().map(|it| it.id).chain(row.constraints.iter().map(|it| it.id));
-        let ends = gone.chain(row.checks().map(|it| it.0)).map(Self::end_of);
-        let names = row.shapes.iter().map(|it| &*it.name).chain(moves_curtain(row).then_some(RAISED));
-        let ids = placed.chain(tied).copied().chain(row.shapes.iter().flat_map(|it| [it.id, it.origin()]));
+        let gone = row.shapes.iter().map(|it| it.id);
+        let ends = gone.chain(row.ties().map(|it| it.0)).map(Self::end_of);
+        let names = row.shapes.iter().map(|it| it.name).chain(moves_curtain(row).then(|| RAISED.into()));
+        let ids = placed.chain(tied).chain(row.shapes.iter().flat_map(|it| [it.id, it.origin()]));
         ids.map(Self::of).chain(edits.copied().map(Self::edit)).chain(ends).chain(names.map(Self::of))
     }
 }

@@ -55,7 +55,7 @@ impl Cone {
     pub fn widen(&mut self, layout: &Layout, row: &Replaced) {
         let (raw, solver) = (layout.raw(), layout.raw().solver());
         let returned = FxHashSet::from_iter(row.shapes.iter().map(|it| it.id));
-        for (tie, shapes) in row.constraints.iter().map(|it| (it.id, &it.shapes[..])).chain(row.checks()) {
+        for (tie, shapes) in row.ties() {
             // A tie does not come back while a step that deleted one of its shapes is left out.
             let absent = shapes.iter().copied().filter(|&shape| raw.find_shape(shape).is_none());
             self.subjects.extend(absent.map(Subject::end_of));

@@ -21,9 +21,11 @@ pub(crate) fn measure(layout: &mut Layout, row: &Replaced, mut reach: Vec<Attr>)
     made.reverse();
     let imports = Vec::from_iter(row.raised.clone().filter(|_| !is_behind_curtain(layout, row)));
     let (created, (defined, mut tied)) = (shapes_among(layout, &made), ties_among(layout, &made));
-    let ended = row.constraints.iter().map(|it| (it.id, &it.shapes[..])).chain(row.checks());
-    let (ended, loosed): (Vec<_>, Vec<_>) = ended.unzip();
-    let mut retied = BTreeSet::from_iter(tied.iter().chain(loosed.into_iter().flatten()).copied());
+    let (mut ended, mut retied) = (Vec::new(), BTreeSet::from_iter(tied.iter().copied()));
+    for (tie, shapes) in row.ties() {
+        ended.push(tie);
+        retied.extend(shapes);
+    }
     retied.retain(|&shape| name_of(layout, shape).is_some());
     reach.extend(further_attrs(layout, &retied));
     let (mut values, ids) = (values(layout, row, reach), namesakes(layout, row, &created));
@@ -122,7 +124,7 @@ fn namesakes(layout: &Layout, row: &Replaced, created: &[Named]) -> Vec<Named> {
     let created = created.iter().filter_map(|(shape, _)| raw.find_shape(*shape));
     let of_created =
         created.flat_map(|it| raw.shapes_given(raw.shape_given_name(it)).filter(move |&to| to != it));
-    let all = of_created.chain(row.shapes.iter().flat_map(|it| raw.shapes_given(&it.name)));
+    let all = of_created.chain(row.shapes.iter().flat_map(|it| Vec::from_iter(raw.shapes_given(&it.name))));
     shapes_among(layout, &Vec::from_iter(all.map(|shape| raw.shape_id(shape))))
 }
 
@@ -141,17 +143,18 @@ fn name_shown(layout: &Layout, shape: Id, field: &Field) -> Option<String> {
     layout.raw().attr_of(shape, field).map(|attr| layout.raw().attribute_view(attr).field_name().into())
 }
 
-pub(crate) fn places(row: &Replaced) -> impl Iterator<Item = (Id, &Field)> {
-    row.writes.iter().map(|it| (it.0, &it.1)).chain(row.keeps.iter().map(|it| (it.0, &it.1)))
+pub(crate) fn places(row: &Replaced) -> impl Iterator<Item = (Id, Field)> {
+    row.writes.iter().map(|it| (it.0, it.1.clone())).chain(row.keeps.iter().map(|it| (it.0, it.1)))
 }
 
 /// Every attribute that a step can have changed.
 pub(crate) fn reach(layout: &Layout, row: &Replaced) -> Vec<Attr> {
     let (raw, solver) = (layout.raw(), layout.raw().solver());
     let constraints = row.made().filter_map(|id| raw.find_constraint(id));
-    let own = places(row).filter_map(|(shape, field)| raw.attr_of(shape, field)).chain(strays(layout, row));
-    let own = own
-        .chain(places(row).filter_map(|(shape, field)| Some(raw.rival_of(raw.find_shape(shape)?, field)?.1)));
+    let own = places(row).filter_map(|(shape, field)| raw.attr_of(shape, &field)).chain(strays(layout, row));
+    let own = own.chain(
+        places(row).filter_map(|(shape, field)| Some(raw.rival_of(raw.find_shape(shape)?, &field)?.1)),
+    );
     let own = own.chain(revived(layout, row));
     downstream(layout, own.chain(constraints.flat_map(|con| adjustable(solver, con))))
 }
@@ -178,7 +181,7 @@ pub(crate) fn strays(layout: &Layout, row: &Replaced) -> Vec<Attr> {
     let thawed =
         row.thawed.iter().flat_map(|(id, it)| it.frozen().iter().map(|it| it.resolve(id.with_part(0))));
     let mut attrs = BTreeSet::from_iter(further_attrs(layout, &thawed.collect()));
-    for attr in places(row).filter_map(|(shape, field)| layout.raw().attr_of(shape, field)) {
+    for attr in places(row).filter_map(|(shape, field)| layout.raw().attr_of(shape, &field)) {
         // One that only its pin showed beside a rival is hidden from then on.
         let is_hidden = !row.thawed.is_empty() && layout.raw().outranking(attr).is_some();
         if is_hidden {
@@ -224,9 +227,9 @@ fn values(layout: &Layout, row: &Replaced, reach: Vec<Attr>) -> Vec<(Id, Field, 
         let (shape, field) = raw.place(attr);
         (raw.shape_id(shape), field, Some(attr))
     }));
-    let absent = places(row).filter(|(shape, field)| raw.attr_of(*shape, field).is_none());
-    let absent = absent.filter(|(shape, _)| raw.find_shape(*shape).is_some());
-    reached.extend(absent.map(|(shape, field)| (shape, field, None)));
+    let absent = Vec::from_iter(places(row).filter(|(shape, field)| raw.attr_of(*shape, field).is_none()));
+    let absent = absent.iter().filter(|(shape, _)| raw.find_shape(*shape).is_some());
+    reached.extend(absent.map(|(shape, field)| (*shape, field, None)));
     reached.retain(|(shape, field, _)| !field.is_hidden() && !layout.is_hidden(*shape));
     reached.sort_unstable_by_key(|&(shape, field, _)| (shape, field));
     reached.dedup();

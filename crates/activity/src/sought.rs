@@ -127,7 +127,7 @@ impl<'a> Sought<'a> {
 
     /// Takes in what a step had taken away, once the rewind has passed it.
     pub fn follow(&mut self, rewind: &mut Rewind, row: &Replaced) {
-        for record in &row.shapes {
+        for record in row.shapes.iter() {
             let is_named = |name: &String| *name == record.name || identity_in(name) == Some(record.id);
             if self.is_kin(record.id, &record.name)
                 && (self.origin.is_some() || self.question.shape.as_ref().is_some_and(is_named))

@@ -52,9 +52,9 @@ impl Redo {
     /// There is none if taking the step back may take an attribute away, or hide anything.
     fn of(layout: &Layout, row: &Replaced) -> Option<Self> {
         let raw = layout.raw();
-        let record = |(shape, field): (Id, &Field)| {
-            let attr = raw.attr_of(shape, field).filter(|&it| !raw.is_unwritten(it))?;
-            Some((shape, raw.attr_record(field, attr)))
+        let record = |(shape, field): (Id, Field)| {
+            let attr = raw.attr_of(shape, &field).filter(|&it| !raw.is_unwritten(it))?;
+            Some((shape, raw.attr_record(&field, attr)))
         };
         if moves_curtain(row) || row.writes.iter().any(|(.., old)| old.is_none()) {
             return None;
@@ -76,10 +76,11 @@ impl Redo {
 
     /// Every shape that the step names.
     fn shapes<'a>(&'a self, row: &'a Replaced) -> impl Iterator<Item = Id> {
-        let whole = self.shapes.iter().chain(&row.shapes).map(|it| &it.id);
-        let tied = self.constraints.iter().chain(&row.constraints).flat_map(|it| &it.shapes);
-        let checked = self.checks.iter().map(|it| &it.shapes[..]).chain(row.checks().map(|it| it.1));
-        self.attrs.iter().map(|it| &it.0).chain(whole).chain(tied).chain(checked.flatten()).copied()
+        let made = self.shapes.iter().map(|it| &it.id).chain(self.attrs.iter().map(|it| &it.0));
+        let tied = self.constraints.iter().flat_map(|it| &it.shapes);
+        let checked = self.checks.iter().flat_map(|it| &it.shapes[..]);
+        let ended = row.shapes.iter().map(|it| it.id).chain(row.ties().flat_map(|it| it.1));
+        made.chain(tied).chain(checked).copied().chain(ended)
     }
 
     fn apply(self, layout: &mut Layout, row: &Replaced) {

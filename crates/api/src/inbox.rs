@@ -222,7 +222,7 @@ fn restoring(
     let graves =
         entries.iter().filter_map(|it| it.grave.as_ref()).filter(|it| buried.insert(it.shape.identity()));
     let own = entries.iter().filter_map(|it| it.entry.piece());
-    let pieces = Vec::from_iter(graves.flat_map(|grave| grave.pieces.clone()).chain(own));
+    let pieces = Vec::from_iter(graves.flat_map(|grave| grave.pieces.iter()).chain(own));
     let mut back = layout.restore(new_writer(user, layout), &pieces);
     let requests = std::mem::take(&mut back.requests);
     if requests.is_empty() {

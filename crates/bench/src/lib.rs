@@ -1,6 +1,7 @@
 //! What the benchmarks of one copy share.
 
 pub mod behind;
+pub mod heavy;
 pub mod sites;
 
 use std::fmt::Display;

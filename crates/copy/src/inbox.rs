@@ -192,7 +192,9 @@ impl Inbox {
         if self.tracker.has_work_on(layout, shape) {
             frames.finish(layout);
             layout.solve();
-            let grave = |it| Arc::new(Grave { shape: Shape::of(it), deletion, pieces: it.pieces() });
+            let grave = |it: loft_layout::ShapeView| {
+                Arc::new(Grave { shape: Shape::of(it), deletion, pieces: it.pieces().into_iter().collect() })
+            };
             self.graves.extend(layout.shape_with(shape).map(|it| (shape, grave(it))));
         }
     }

@@ -140,6 +140,7 @@ impl Service {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     args.service.bind_fate();
+    crate::allocator::watch_growth()?;
     let cluster = ClusterFile::read(&args.cluster)?;
     let machine_dir = args.dir.clone().filter(|_| args.behind.is_none());
     if let Some(dir) = machine_dir.clone().filter(|_| args.retired) {

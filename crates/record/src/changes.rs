@@ -85,14 +85,17 @@ impl Sheaf {
             (None, None) => None,
         };
         let unbound = self.series.unbound.iter().filter(|_| bound.is_none()).flat_map(|rows| rows.iter());
-        let mut body = Vec::new();
         let step = |it: &Filed| {
-            body.clear();
-            body.extend(it.body.iter().chain(&ADDED_FIELDS));
+            let row = match postcard::from_bytes(&it.body) {
+                Err(postcard::Error::DeserializeUnexpectedEnd) => {
+                    postcard::from_bytes(&[&it.body[..], &ADDED_FIELDS].concat())
+                }
+                row => row,
+            };
             Ok(Step {
                 number: it.number,
                 cut_us: it.time_us,
-                row: postcard::from_bytes(&body)?,
+                row: row?,
                 is_provisional: it.number > self.settled,
             })
         };

@@ -16,7 +16,7 @@ use crate::open::{Closed, Open, people_of};
 use crate::series::Series;
 use crate::staged::Staged;
 use crate::untied::Untied;
-use crate::{Changes, Error, Inboxes, encode};
+use crate::{Changes, Error, Inboxes, Side, encode};
 
 /// What the arbiter states with each cut, so that all servers keep the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -135,7 +135,7 @@ impl Record {
                 }
                 Row::Lost(entry) => entries.push(*entry),
                 Row::Buried(grave) => graves.add(*grave),
-                Row::Tied(tie) => tied.push((key_of(tie.id), encode(&tie))),
+                Row::Tied(ties) => tied.push(ties),
                 Row::Untied { tie, by } => _ = removers.insert(tie, by),
                 Row::OnLine(key) => _ = on_lines.insert(key),
                 Row::Rejected(it) => rejections.push((it.id.writer(), InboxRow::Rejected(*it))),
@@ -154,20 +154,24 @@ impl Record {
         let is_unknown = |shape: &Id| graves.of(*shape).is_empty() && layout.shape_with(*shape).is_none();
         let earlier = self.graves(entries.iter().flat_map(Entry::shapes).filter(is_unknown), library)?;
         earlier.into_iter().for_each(|grave| graves.add(grave));
-        self.append_any(Topic::Tied, tied, bound_us, terms, library)?;
+        let rows = tied.into_iter().flat_map(|ties| Vec::from_iter(ties.iter()));
+        self.append_any(Topic::Tied, rows.map(|it| (key_of(it.id), encode(&it))), bound_us, terms, library)?;
         let untied: Vec<BuriedTie> =
             self.find_all(Topic::Tied, removers.keys().map(|&it| key_of(it)), library)?;
-        let rows = untied.iter().map(|tie| (key_of(tie.shape), encode(tie))).collect();
+        let rows = untied.iter().map(|tie| (key_of(tie.shape), encode(tie)));
         self.append_any(Topic::Untied, rows, bound_us, terms, library)?;
         let amended = self.amended_lots(&untied, &removers, library)?;
         let buried = entries.iter().flat_map(Entry::shapes).filter(|&it| !graves.of(it).is_empty());
         graves.take_out(&Untied::of(&self.find_all(Topic::Untied, buried.map(key_of), library)?));
 
-        let (mut replaced, mut opened) = (Vec::new(), BTreeMap::new());
+        let (mut replaced, mut opened) = (Vec::new(), Vec::with_capacity(entries.len()));
         for (entry, grave) in entries.into_iter().flat_map(|entry| graves.readings(entry)) {
             replaced.extend(self.open.open(&entry, on_lines.contains(&entry.key()), bound_us));
-            opened.insert(entry.key(), (entry, grave));
+            opened.push((entry, grave));
         }
+        let mut last_of_each = Vec::from_iter(opened.iter().rev().map(|(entry, grave)| (entry, *grave)));
+        last_of_each.sort_by_key(|it| it.0.key());
+        last_of_each.dedup_by_key(|it| it.0.key());
         let closed = Vec::from_iter(closings.into_iter().flat_map(|row| self.close(row, layout)));
         let freed = withdrawn.into_iter().flat_map(|(first, last, by)| self.open.withdrawn(first, last, by));
         let freed = BTreeSet::from_iter(freed);
@@ -175,7 +179,7 @@ impl Record {
         let closing = |(writer, key, side): Closed| (writer, InboxRow::Closed(key, side));
         let lots = amended
             .into_iter()
-            .chain(lots(opened.into_values()))
+            .chain(lots(last_of_each.into_iter()))
             .map(|(writer, lot)| (writer, InboxRow::Opened(lot)));
         let mut writers = BTreeSet::new();
         let rows = replaced
@@ -261,7 +265,7 @@ impl Record {
                 amended.extend(entries.into_iter().map(|entry| (entry.key(), (entry, grave.clone()))));
             }
         }
-        Ok(self.open_lots(amended.values().map(|(entry, grave)| (entry.clone(), Some(grave)))))
+        Ok(self.open_lots(amended.values().map(|(entry, grave)| (entry, Some(grave)))))
     }
 
     /// Some entries of earlier cuts, as they were last told.
@@ -273,13 +277,13 @@ impl Record {
                 told.extend(entries.map(|it| (it.entry.key(), it)));
             }
         }
-        Ok(self.open_lots(told.values().map(|it| (it.entry.clone(), it.grave.as_ref()))))
+        Ok(self.open_lots(told.values().map(|it| (&it.entry, it.grave.as_ref()))))
     }
 
     /// The lots of some entries, for those of their people who have them open.
     fn open_lots<'a>(
         &self,
-        entries: impl Iterator<Item = (Entry, Option<&'a Arc<Grave>>)>,
+        entries: impl Iterator<Item = (&'a Entry, Option<&'a Arc<Grave>>)>,
     ) -> Vec<(Writer, Lot)> {
         let mut lots = Vec::from_iter(lots(entries));
         lots.retain_mut(|(_, Lot { side, entries, .. })| {
@@ -293,12 +297,13 @@ impl Record {
     fn append_any(
         &mut self,
         topic: Topic,
-        rows: Vec<(u128, Bytes)>,
+        rows: impl Iterator<Item = (u128, Bytes)>,
         time_us: u64,
         terms: Terms,
         library: &mut dyn Library,
     ) -> Result<(), Error> {
-        if rows.is_empty() { Ok(()) } else { self.append(topic, rows.into_iter(), time_us, terms, library) }
+        let mut rows = rows.peekable();
+        if rows.peek().is_none() { Ok(()) } else { self.append(topic, rows, time_us, terms, library) }
     }
 
     fn close(&mut self, row: Row, layout: &Layout) -> Vec<Closed> {
@@ -355,18 +360,22 @@ impl Record {
 
 /// Each writer's entries, with those about one deleted shape together.
 fn lots<'a>(
-    entries: impl Iterator<Item = (Entry, Option<&'a Arc<Grave>>)>,
+    entries: impl Iterator<Item = (&'a Entry, Option<&'a Arc<Grave>>)>,
 ) -> impl Iterator<Item = (Writer, Lot)> {
-    let mut lots = BTreeMap::new();
-    for (entry, grave) in entries {
-        for (writer, side) in people_of(&entry) {
-            let about = grave.map_or(entry.id, |grave| grave.shape.identity());
-            let lot = || Lot { side, entries: Vec::new(), grave: grave.cloned() };
-            let place = (writer, side, grave.is_some(), about, entry.id.part() % Id::PARTS_PER_OP);
-            lots.entry(place).or_insert_with(lot).entries.push(entry.clone());
-        }
-    }
-    lots.into_iter().map(|((writer, ..), lot)| (writer, lot))
+    let place = |&(person, entry, grave): &((Writer, Side), &Entry, Option<&Arc<Grave>>)| {
+        let about = grave.map_or(entry.id, |grave| grave.shape.identity());
+        (person, grave.is_some(), about, entry.id.part() % Id::PARTS_PER_OP)
+    };
+    let told = entries.flat_map(|(entry, grave)| people_of(entry).map(move |person| (person, entry, grave)));
+    let mut told = Vec::from_iter(told);
+    told.sort_by_key(place);
+    let mut told = told.into_iter().peekable();
+    std::iter::from_fn(move || {
+        let first @ ((writer, side), entry, grave) = told.next()?;
+        let others = std::iter::from_fn(|| told.next_if(|it| place(it) == place(&first)));
+        let entries = [entry].into_iter().chain(others.map(|it| it.1)).cloned().collect();
+        Some((writer, Lot { side, entries, grave: grave.cloned() }))
+    })
 }
 
 #[cfg(test)]

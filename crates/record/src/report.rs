@@ -99,7 +99,7 @@ impl Report {
             let place = kin.map_or(reports.len(), |kin| *places.entry(kin).or_insert(reports.len()));
             if place == reports.len() {
                 reports.push(report);
-                reports[place].pieces = notice.grave.as_ref().map_or(Vec::new(), |it| it.pieces.clone());
+                reports[place].pieces = notice.grave.iter().flat_map(|it| it.pieces.iter()).collect();
             } else {
                 reports[place].join(report);
             }
@@ -182,9 +182,9 @@ impl Report {
             }
             Work::Tie { shape, piece } => lost(shape, Vec::new(), vec![text(piece)]),
             Work::Rejected { rejection, piece } => {
-                Matter::Rejected { rejection: rejection.clone(), eq: text(piece) }
+                Matter::Rejected { rejection: *rejection.clone(), eq: text(piece) }
             }
-            Work::Unfrozen(rejection) => Matter::Unfrozen(rejection.clone()),
+            Work::Unfrozen(rejection) => Matter::Unfrozen(*rejection.clone()),
             Work::Ousted { name, .. } => Matter::Ousted {
                 message: format!(
                     "{name} was removed, since a modified or cloned client used its identity again"

@@ -28,6 +28,7 @@ impl Untied {
                 if matches!(request, Request::Check { .. }) { Thing::Check } else { Thing::Constraint };
             request.stated().is_some_and(|(name, _)| ties.contains(&(thing, name.into())))
         };
-        Arc::make_mut(grave).pieces.extract_if(.., |piece| is_untied(piece.request())).count() > 0
+        let left = grave.pieces.iter().filter(|piece| !is_untied(piece.request())).collect();
+        std::mem::replace(&mut Arc::make_mut(grave).pieces, left).len() > grave.pieces.len()
     }
 }

@@ -77,7 +77,9 @@ fn closed(id: Priority, closing: Closing, user: Author) -> Row {
 }
 
 fn buried(number: u64) -> Row {
-    Row::Buried(Grave { shape: shape(number), deletion: op(BOB, 1, number), pieces: Vec::new() }.into())
+    Row::Buried(
+        Grave { shape: shape(number), deletion: op(BOB, 1, number), pieces: Default::default() }.into(),
+    )
 }
 
 #[test]
@@ -189,7 +191,9 @@ fn an_entry_that_memory_has_no_room_for_stays_open_and_each_side_can_dismiss_it(
 fn work_on_a_shared_identity_has_an_entry_for_each_shape_in_any_order_and_restoring_one_closes_both() {
     let grave = |name: &str| {
         let shape = Shape { name: name.into(), ..shape(5) };
-        Row::Buried(Grave { deletion: shape.identity().with_part(800), shape, pieces: Vec::new() }.into())
+        Row::Buried(
+            Grave { deletion: shape.identity().with_part(800), shape, pieces: Default::default() }.into(),
+        )
     };
     let work = || lost(op(ANN, 1, 10), 5, None);
     let orders = [["West", "East"], ["East", "West"]].into_iter().flat_map(|[first, second]| {

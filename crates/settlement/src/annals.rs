@@ -10,7 +10,11 @@ use std::io;
 use loft_layout::{DecodeError, Edit};
 use serde::{Deserialize, Serialize};
 
+use crate::encoded::{put, size_of_stored};
 use crate::notes::Notes;
+
+/// The most that a length takes in `postcard`.
+const MOST_LENGTH_BYTES: usize = 10;
 
 /// Where volumes are kept.
 pub trait Library {
@@ -138,10 +142,6 @@ impl OpenChapter {
     }
 }
 
-fn put(bytes: &mut Vec<u8>, value: &impl Serialize) {
-    *bytes = postcard::to_extend(value, std::mem::take(bytes)).expect("a vector takes any bytes");
-}
-
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Annals {
     /// The oldest first.
@@ -175,7 +175,10 @@ impl Annals {
             return;
         }
         put(&mut self.open, &(self.next_number, self.upto_us, upto_us));
-        for part in [draft.notes.encode(), draft.overdue, draft.on_time] {
+        let size_bytes = size_of_stored(&draft.notes.stored());
+        self.open.reserve(size_bytes + draft.overdue.len() + draft.on_time.len() + 3 * MOST_LENGTH_BYTES);
+        put(&mut self.open, &(size_bytes, draft.notes.stored()));
+        for part in [draft.overdue, draft.on_time] {
             put(&mut self.open, &part.len());
             self.open.extend(part);
         }

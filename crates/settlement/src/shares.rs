@@ -11,6 +11,7 @@ use loft_layout::{Edit, Id, Layout, Op, Priority, Value, Writer};
 use loft_solver::{Con, Rank};
 use rustc_hash::FxHashMap;
 
+use crate::Encoded;
 use crate::deferred::Deferred;
 use crate::notes::{self, Kept, Place, place_of};
 use crate::upstream::adjustable;
@@ -45,7 +46,7 @@ struct Ending {
     order: [Priority; 2],
     constraint: ConstraintRecord,
     /// Its shapes, since that edit or a later one may delete them.
-    shapes: Vec<ShapeRecord>,
+    shapes: Encoded<ShapeRecord>,
     terms: Vec<Place>,
     /// Those of its adjustable terms.
     slots: Vec<Option<Slot>>,
@@ -294,7 +295,7 @@ impl Step {
                 None
             }
             Self::Retie(ending) => {
-                ending.shapes.iter().for_each(|it| layout.raw_mut().merge_shape(it));
+                ending.shapes.iter().for_each(|it| layout.raw_mut().merge_shape(&it));
                 layout.raw_mut().insert_constraint(&ending.constraint);
                 for (place, to) in ending.terms.iter().cloned().zip(ending.slots.iter().cloned()) {
                     Self::Keep { place, to }.take(layout);

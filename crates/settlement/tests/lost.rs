@@ -837,8 +837,7 @@ fn a_grave_and_its_entries_bring_everything_back() {
     }
     assert_eq!(office.told().len(), 2);
     let [grave] = &office.graves[..] else { panic!("one grave") };
-    let pieces =
-        Vec::from_iter(grave.pieces.iter().cloned().chain(office.open.values().filter_map(Entry::piece)));
+    let pieces = Vec::from_iter(grave.pieces.iter().chain(office.open.values().filter_map(Entry::piece)));
     let mut requests = office.people[BEN].layout.restore(writer(BEN), &pieces).requests;
     requests.extend(office.open.keys().map(|&key| Request::Close { key, closing: Closing::Restored }));
     office.ask(BEN, &Request::Batch(requests));
@@ -862,7 +861,7 @@ fn a_grave_says_how_an_old_fittings_pipe_ran_from_level_8() {
             office.trailing.settle_as_at_level_7();
         }
         office.cut(Ruling::default());
-        assert_eq!(office.graves[0].pieces[0].way_of_its_pipe().is_none(), is_at_level_7);
+        assert_eq!(office.graves[0].pieces.iter().next().unwrap().way_of_its_pipe().is_none(), is_at_level_7);
     }
 }
 

@@ -57,11 +57,11 @@ impl Fates {
             self.writes.entry(*shape).or_insert(row.edit);
         }
         let mut end = |thing, of| self.ends.entry(thing).or_default().push(End { of, by: row.change });
-        for shape in &row.shapes {
+        for shape in row.shapes.iter() {
             end(Thing::Shape(shape.origin()), shape.id);
             self.successors.entry(shape.origin()).or_default().push(shape.id);
         }
-        let ties = Vec::from_iter(row.constraints.iter().map(|it| it.id).chain(row.checks().map(|it| it.0)));
+        let ties = Vec::from_iter(row.ties().map(|it| it.0));
         if !ties.is_empty() {
             pieces_of(rewind.layout(), ties).iter().for_each(|(&id, tie)| end(Thing::Tie(gist_of(tie)), id));
         }

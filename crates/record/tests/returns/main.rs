@@ -92,7 +92,7 @@ impl Yard {
 
     fn restoring(&mut self, user: Author) -> Edit {
         let (mut copy, OpenEntry { entry, grave, .. }) = (self.copy(), self.inbox(user).remove(0));
-        let pieces = [grave.unwrap().pieces.clone(), vec![entry.piece().unwrap()]].concat();
+        let pieces = Vec::from_iter(grave.unwrap().pieces.iter().chain([entry.piece().unwrap()]));
         let requests = copy.restore(Writer::from_random(9), &pieces).requests;
         self.ask(&mut copy, user, &Request::Batch(requests))
     }

@@ -14,7 +14,7 @@ use rustc_hash::FxHashSet;
 use super::undos::{Undo, Undos};
 use crate::lost::Open;
 use crate::notes::{Kept, Place, Reinstatement, place_of};
-use crate::stepper::Severed;
+use crate::severed::Endings;
 use crate::upstream::group_of;
 
 /// When a value was chosen, unless that has been taken back.
@@ -53,7 +53,7 @@ struct Case<'a> {
     undos: &'a Undos,
     involved: BTreeSet<Undo>,
     unnamed: [&'a Open; 2],
-    severed: &'a Severed,
+    severed: &'a Endings,
 }
 
 /// Looks at the groups of some attributes in a solved layout, which it leaves as it was. `unnamed` has all writes that
@@ -62,7 +62,7 @@ pub(super) fn give_way(
     layout: &mut Layout,
     undos: &Undos,
     places: Vec<Place>,
-    severed: &Severed,
+    severed: &Endings,
     unnamed: [&Open; 2],
 ) -> Vec<Reinstatement> {
     let (mut keeps, mut seen) = (Vec::new(), FxHashSet::<Attr>::default());
@@ -164,7 +164,7 @@ impl Case<'_> {
         let ended = self.severed.get(place).filter(|it| it.wish == wish && it.constraint < wish)?;
         ended
             .turned
-            .as_ref()
+            .as_deref()
             .filter(|_| self.undos.chosen(wish).max(place.0).time() < ended.constraint.time())
     }
 

@@ -18,7 +18,7 @@ use crate::annals::{AnnalsError, Library, OpenChapter};
 use crate::lost::{Recorder, writes_in};
 use crate::notes::{Place, Reinstatement, place_of};
 use crate::replay::Reopened;
-use crate::stepper::Severed;
+use crate::severed::Severed;
 
 /// What the rule remembers. A cut of another level leaves it empty.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -61,7 +61,7 @@ impl Level7 {
     fn keeps(
         &mut self,
         layout: &mut Layout,
-        severed: &Severed,
+        severed: &mut Severed,
         recorder: &mut Recorder,
     ) -> Option<(Vec<Reinstatement>, u64)> {
         let (Cut { first_us, undone: mut places, tied }, undos) =
@@ -72,7 +72,7 @@ impl Level7 {
         places.extend(
             ties.filter_map(|con| layout.raw().solver().terms(con).next()).map(|it| place_of(layout, it)),
         );
-        let keeps = giving_way::give_way(layout, undos, places, severed, recorder.unnamed());
+        let keeps = giving_way::give_way(layout, undos, places, severed.all(), recorder.unnamed());
         keeps.iter().for_each(|it| recorder.forgive(it.rank.lift));
         Some((keeps, first_us))
     }
@@ -93,7 +93,7 @@ impl Trailing {
             return Ok(());
         };
         let (keeps, from_us) =
-            self.level_7.keeps(&mut self.layout, &self.changes.severed, recorder).unwrap_or_default();
+            self.level_7.keeps(&mut self.layout, &mut self.changes.severed, recorder).unwrap_or_default();
         let Some(first_us) = keeps.iter().map(|it| it.rank.wish.time()).min() else {
             return Ok(());
         };

@@ -21,8 +21,14 @@ impl Aftermath {
         self.lost.len() == 0 && !self.is_upgraded
     }
 
-    /// Takes in lost writes, and forgets the oldest of all that there is no room for.
+    /// Takes in lost writes, in order, and forgets the oldest of all that there is no room for.
     pub(super) fn remember(&mut self, lost: &[(Priority, Write)]) {
+        let mut bytes = 0;
+        let newest_without_room = lost.iter().rposition(|(_, write)| {
+            bytes += write.size_bytes();
+            bytes > MOST_LOST_BYTES
+        });
+        let lost = &lost[newest_without_room.unwrap_or(0)..];
         lost.iter().for_each(|(priority, write)| self.lost.insert(*priority, write.clone()));
         self.lost.keep_newest(MOST_LOST_BYTES);
     }

@@ -6,9 +6,13 @@ use loft_layout::{Edit, Id, Layout, Op, Priority};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use crate::Encoded;
 use crate::notes::{Kept, Place, place_of};
-use crate::stepper::Severed;
+use crate::severed::Severed;
 use crate::upstream::{adjustable, followers};
+
+/// An edit that touches more attributes is large.
+const MOST_TAKEN_AT_ONCE: usize = 100_000;
 
 #[derive(Clone, Default)]
 pub(super) struct Causes {
@@ -18,6 +22,8 @@ pub(super) struct Causes {
     changed: FxHashMap<Place, Firsts>,
     /// Each comes with its change, from level 8.
     defined: FxHashMap<Id, Option<Priority>>,
+    /// Each large edit, its change and what it touched. They are taken in only if some keep needs a cause.
+    put_by: Vec<(Priority, Option<Priority>, Encoded<Place>)>,
 }
 
 /// What stands behind a keep.
@@ -49,14 +55,8 @@ impl Firsts {
 impl Causes {
     /// Takes in an overdue edit that is about to be settled, and from level 8 its change.
     pub fn note(&mut self, layout: &Layout, edit: &Edit, change: Option<Priority>) {
-        let here = edit.priority();
-        let mut touch = |place: Place| {
-            if let Some(change) = change {
-                self.changed.entry(place.clone()).or_default().add(here, change);
-            }
-            let [first, last] = self.touched.entry(place).or_insert([here; 2]);
-            (*first, *last) = (here.min(*first), here.max(*last));
-        };
+        let (here, mut places) = (edit.priority(), Encoded::default());
+        let mut touch = |place: Place| places.push(&place);
         for (id, op) in edit.parts() {
             match op {
                 Op::Write { shape, field, .. } => touch((shape.resolve(here), field.clone())),
@@ -72,17 +72,32 @@ impl Causes {
                 _ => {}
             }
         }
+        match places.len() > MOST_TAKEN_AT_ONCE {
+            true => self.put_by.push((here, change, places)),
+            false => places.iter().for_each(|place| self.touch(place, here, change)),
+        }
+    }
+
+    fn touch(&mut self, place: Place, edit: Priority, change: Option<Priority>) {
+        if let Some(change) = change {
+            self.changed.entry(place.clone()).or_default().add(edit, change);
+        }
+        let [first, last] = self.touched.entry(place).or_insert([edit; 2]);
+        (*first, *last) = (edit.min(*first), edit.max(*last));
     }
 
     /// The causes of those of some keeps that have one.
     pub fn of(
-        self,
+        mut self,
         layout: &Layout,
         keeps: &BTreeMap<Place, Kept>,
-        severed: &Severed,
+        severed: &mut Severed,
     ) -> FxHashMap<Place, Cause> {
         if keeps.is_empty() {
             return FxHashMap::default();
+        }
+        for (edit, change, places) in std::mem::take(&mut self.put_by) {
+            places.iter().for_each(|place| self.touch(place, edit, change));
         }
         let (mut touches, mut freed) = (Vec::new(), FxHashMap::<_, Vec<_>>::default());
         touches
@@ -98,7 +113,7 @@ impl Causes {
         for defined in &self.defined {
             adjusted_by(layout, *defined.0).for_each(|place| tie(defined, place));
         }
-        for (place, ended) in severed {
+        for (place, ended) in severed.all() {
             self.defined.get_key_value(&ended.constraint).into_iter().for_each(|it| tie(it, place.clone()));
             ended
                 .inputs

@@ -4,6 +4,8 @@ use loft_layout::raw::derived;
 use loft_layout::{Handle, Id, Piece, Priority, ShapeView};
 use serde::{Deserialize, Serialize};
 
+use crate::Encoded;
+
 /// A shape that a row speaks of.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shape {
@@ -48,7 +50,7 @@ pub struct Grave {
     /// The op that deleted it.
     pub deletion: Priority,
     /// What would make it again, and then its constraints and checks.
-    pub pieces: Vec<Piece>,
+    pub pieces: Encoded<Piece>,
 }
 
 /// Where a constraint or a check lies in a grave.

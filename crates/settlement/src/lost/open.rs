@@ -51,7 +51,7 @@ pub(crate) struct Write {
 
 impl Write {
     /// About the memory that it takes. It decides what is forgotten, so it is the same on every machine.
-    fn size_bytes(&self) -> usize {
+    pub(super) fn size_bytes(&self) -> usize {
         96 + if let Value::Text(text) = &self.value { text.len() } else { 0 }
     }
 }

@@ -204,7 +204,7 @@ impl Provisional {
             if let Some(rejection) = rejection.filter(|it| it.reason != Reason::Missing)
                 && let Some(piece) = self.stated(layout, id)
             {
-                let work = Work::Rejected { rejection, piece };
+                let work = Work::Rejected { rejection: Box::new(rejection), piece: Box::new(piece) };
                 self.find(Entry { id, work, winner: None, sure: true }, &mut changes);
             }
         }
@@ -271,7 +271,7 @@ impl Provisional {
         let shape = Shape::gone(gone.filter(|_| !self.entries.contains_key(&Key::Work(id)))?);
         Some(Entry {
             id,
-            work: Work::Tie { shape, piece: self.stated(layout, id)? },
+            work: Work::Tie { shape, piece: self.stated(layout, id)?.into() },
             winner: None,
             sure: true,
         })

@@ -176,7 +176,7 @@ mod tests {
         let (mut layout, writer) = (Layout::new(), Writer::from_random(1));
         layout.author(writer, 1, &Request::Import(ImportStep::Lower)).unwrap();
         let id = Priority::new(9, writer.get(), 0);
-        let work = Work::Unfrozen(Rejection::forgotten(id, "aft".into()));
+        let work = Work::Unfrozen(Box::new(Rejection::forgotten(id, "aft".into())));
         assert!(layout.is_hidden(id) && !is_nobodys(&layout, &Entry { id, work, winner: None, sure: true }));
     }
 }

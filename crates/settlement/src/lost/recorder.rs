@@ -24,11 +24,12 @@ use super::successors::Overdue;
 use super::{
     Aftermath, BuriedTie, Closing, Entry, Grave, Key, Lines, Namings, Row, Shape, Spared, Thing, Work,
 };
+use crate::Encoded;
 use crate::annals::{Annals, AnnalsError, Library};
 use crate::deferred::Deferred;
 use crate::forked::Forked;
 use crate::replay::Replayed;
-use crate::stepper::Severed;
+use crate::severed::Severed;
 
 /// Of the names that come before their writes, those of the oldest writes are forgotten beyond this many.
 const MOST_EARLY_NAMES: usize = 1 << 16;
@@ -138,7 +139,7 @@ impl Recorder {
     fn note_rejection(&mut self, layout: &mut Layout, rejection: &Rejection) {
         self.rows.push(Row::Rejected(rejection.clone().into()));
         if rejection.subject == Subject::Freeze {
-            let work = Work::Unfrozen(rejection.clone());
+            let work = Work::Unfrozen(rejection.clone().into());
             return self.lose(Entry { id: rejection.id, work, winner: None, sure: true });
         }
         layout.solve();
@@ -152,7 +153,8 @@ impl Recorder {
     }
 
     fn reject(&mut self, rejection: Rejection, piece: Piece, sure: bool) {
-        self.lose(Entry { id: rejection.id, work: Work::Rejected { rejection, piece }, winner: None, sure });
+        let (id, work) = (rejection.id, Work::Rejected { rejection: rejection.into(), piece: piece.into() });
+        self.lose(Entry { id, work, winner: None, sure });
     }
 
     /// Tells of the doomed definitions that none of the edits which wait for a later cut will end. Their shapes were
@@ -278,7 +280,7 @@ impl Recorder {
         &mut self,
         layout: &Layout,
         Replayed { keeps, shares, .. }: &Replayed,
-        severed: &Severed,
+        severed: &mut Severed,
     ) {
         let (shared, mut keeps) =
             (super::shared_keeps::insert(&mut self.rows, &self.gestures, layout, shares), keeps.clone());
@@ -503,13 +505,13 @@ impl Recorder {
                 ties.iter().filter(|_| !self.cut.is_at_level_6()).filter_map(|&(id, thing, ref piece)| {
                     Some(BuriedTie { id, shape: view.id(), thing, name: piece.request().stated()?.0.into() })
                 });
-            self.rows.extend(buried.map(|tie| Row::Tied(tie.into())));
+            self.rows.extend(Some(Encoded::from_iter(buried)).filter(|it| !it.is_empty()).map(Row::Tied));
             let own =
                 if self.cut.rules == Rules::Level8 { view.piece() } else { view.piece().with_turns_of(None) };
             let pieces = [own].into_iter().chain(ties.into_iter().map(|(.., piece)| piece)).collect();
             self.rows.push(Row::Buried(Grave { shape: shape.clone(), deletion, pieces }.into()));
             for (id, Doomed { piece, sure }) in lost {
-                let work = Work::Tie { shape: shape.clone(), piece };
+                let work = Work::Tie { shape: shape.clone(), piece: piece.into() };
                 self.lose(Entry { id, work, winner: Some(deletion), sure });
             }
             self.stirred.shapes.insert(view.id());
@@ -536,7 +538,8 @@ impl Recorder {
                     return match (rejection, gone.map(Shape::gone)) {
                         (Some(it), _) if it.reason != Reason::Missing => self.reject(it, piece, sure),
                         (_, Some(shape)) => {
-                            self.lose(Entry { id, work: Work::Tie { shape, piece }, winner: None, sure })
+                            let work = Work::Tie { shape, piece: piece.into() };
+                            self.lose(Entry { id, work, winner: None, sure })
                         }
                         (Some(_), None) => _ = self.doomed.insert(id, Doomed { piece, sure }),
                         // Its verdict came before the watch began.

@@ -15,9 +15,11 @@ use loft_layout::{
 use loft_solver::Attr;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::causes::Cause;
 use super::retied::Retied;
+use crate::Encoded;
 use crate::notes::{self, Kept, Place};
 
 /// Beyond this many writers, the gestures of the half that have been quiet longest count as ended.
@@ -39,11 +41,11 @@ pub struct Replaced {
     /// The write that each attribute had, if it had one. Those that a freeze put back are among them.
     pub writes: Vec<(Id, Field, Option<Write>)>,
     /// The keep slots of the attributes that its removals may have kept.
-    pub keeps: Vec<(Id, Field, Option<Slot>)>,
+    pub keeps: Encoded<(Id, Field, Option<Slot>)>,
     /// The shapes that it deleted.
-    pub shapes: Vec<ShapeRecord>,
+    pub shapes: Encoded<ShapeRecord>,
     /// The constraints that it took away.
-    pub constraints: Vec<ConstraintRecord>,
+    pub constraints: Encoded<ConstraintRecord>,
     checks: Vec<EndedCheck>,
     /// The identities of whatever it made are among these.
     made: Option<Range<Priority>>,
@@ -137,7 +139,7 @@ impl Gestures {
                 .ops
                 .iter()
                 .flat_map(|op| if let Op::Define { shapes, .. } = op { &shapes[..] } else { &[] });
-            let untied = row.constraints.iter().flat_map(|it| &it.shapes).copied();
+            let untied = row.constraints.iter().flat_map(|it| it.shapes);
             self.retied.note(row.edit, tied.map(|it| it.resolve(row.edit)).chain(untied));
         }
     }
@@ -160,7 +162,7 @@ impl Gestures {
         let is_repeat = !is_at_level_6 && !self.overdue.is_empty() && crate::is_sequel(edit);
         self.overdue.extend((is_overdue && !is_repeat).then_some((here, (change, role))));
         let mut row = Replaced { made, ..Replaced::nothing(change, here, role) };
-        let (mut ended, mut rewritten) = (FxHashSet::default(), smallvec::SmallVec::<[_; 4]>::new());
+        let (mut ended, mut rewritten) = (FxHashSet::default(), SmallVec::<[_; 4]>::new());
         let with_write = |(shape, field): Place| {
             let attr = layout.raw().attr_of(shape, &field).filter(|&it| !layout.raw().is_unwritten(it));
             (shape, field, attr.map(|attr| (written(attr).1, layout.raw().typed(attr, written(attr).0))))
@@ -208,7 +210,7 @@ impl Gestures {
                     for tie in constraints.chain(shape.checks().map(|it| it.id())) {
                         row.end_tie(layout, tie, &mut ended);
                     }
-                    row.shapes.push(layout.raw().shape_record(shape.slot()));
+                    row.shapes.push(&layout.raw().shape_record(shape.slot()));
                 }
                 Op::Define { name, .. } if **name == *RAISED => row.raised = Import::raised_by(layout, edit),
                 _ => {}
@@ -273,7 +275,7 @@ impl Gestures {
             let nature = if is_joint { Nature::Joint } else { Nature::Plain };
             let new = || Replaced { nature, ..Replaced::nothing(change, edit, role) };
             let row = rows.entry((edit, is_joint)).or_insert_with(new);
-            row.keeps.push((*shape, field.clone(), slot));
+            row.keeps.push(&(*shape, field.clone(), slot));
         }
         rows.into_values().collect()
     }
@@ -374,10 +376,15 @@ impl Replaced {
         self.checks.iter().map(|check| (check.id, &check.shapes[..]))
     }
 
+    /// The constraints and checks that it took away, each with its shapes.
+    pub fn ties(&self) -> impl Iterator<Item = (Id, SmallVec<[Id; 2]>)> {
+        let checks = self.checks().map(|(id, shapes)| (id, shapes.into()));
+        self.constraints.iter().map(|it| (it.id, it.shapes)).chain(checks)
+    }
+
     /// Roughly what it takes in memory. It is the same on every machine.
     pub(super) fn size_bytes(&self) -> usize {
-        let size = postcard::serialize_with_flavor(self, postcard::ser_flavors::Size::default());
-        512 + 2 * size.expect("a row is plain data")
+        512 + 2 * crate::encoded::size_of_stored(self)
     }
 
     /// Notes the keep slots that a constraint may set which has gone already, or which the edit both defines and takes away.
@@ -403,7 +410,7 @@ impl Replaced {
                 {
                     let shape = keep.shape.resolve(self.edit);
                     let slot = layout.raw().attr_of(shape, &keep.field).and_then(|it| layout.raw().slot(it));
-                    self.keeps.push((shape, keep.field.clone(), slot));
+                    self.keeps.push(&(shape, keep.field.clone(), slot));
                 }
                 _ => {}
             }
@@ -412,10 +419,10 @@ impl Replaced {
 
     fn end_tie(&mut self, layout: &Layout, id: Id, ended: &mut FxHashSet<Id>) {
         if let Some(con) = layout.raw().find_constraint(id).filter(|_| ended.insert(id)) {
-            self.constraints.push(layout.raw().constraint_record(con));
+            self.constraints.push(&layout.raw().constraint_record(con));
             for attr in layout.raw().solver().terms(con).take(layout.raw().solver().adjustable(con)) {
                 let (shape, field) = layout.raw().place(attr);
-                self.keeps.push((layout.raw().shape_id(shape), field.clone(), layout.raw().slot(attr)));
+                self.keeps.push(&(layout.raw().shape_id(shape), field.clone(), layout.raw().slot(attr)));
             }
         } else if let Some(check) = layout.raw().find_check(id).filter(|_| ended.insert(id)) {
             let CheckRecord { id, name, compiled, shapes, gap } = layout.raw().check_record(check);
@@ -437,15 +444,15 @@ impl Replaced {
             layout.raw_mut().remove_check(id);
             layout.raw_mut().delete(id);
         }
-        self.shapes.iter().for_each(|record| layout.raw_mut().merge_shape(record));
-        self.constraints.iter().for_each(|record| _ = layout.raw_mut().insert_constraint(record));
+        self.shapes.iter().for_each(|record| layout.raw_mut().merge_shape(&record));
+        self.constraints.iter().for_each(|record| _ = layout.raw_mut().insert_constraint(&record));
         for EndedCheck { id, name, rule, shapes, gap } in self.checks.iter().cloned() {
             if let Ok(compiled) = layout.raw().compile_rule(&rule) {
                 layout.raw_mut().add_check(CheckRecord { id, name, compiled, shapes: shapes.into(), gap });
             }
         }
-        for (shape, field, slot) in &self.keeps {
-            let Some(attr) = layout.raw().attr_of(*shape, field) else { continue };
+        for (shape, field, slot) in self.keeps.iter() {
+            let Some(attr) = layout.raw().attr_of(shape, &field) else { continue };
             layout.raw_mut().set_slot(attr, slot.as_ref());
             layout.raw_mut().drop_unheld(&[attr]);
         }

@@ -43,8 +43,8 @@ pub enum Row {
     Rejected(Box<Rejection>),
     /// The cut has dropped its first [`Replaced`](Self::Replaced) rows. Without those, no earlier one can be taken back.
     ReplacedTooMuch,
-    /// A grave of this cut has a tie. This and those below need level 7.
-    Tied(Box<super::BuriedTie>),
+    /// A grave of this cut has some ties. This and those below need level 7.
+    Tied(crate::Encoded<super::BuriedTie>),
     /// A constraint or a check that had gone was removed on purpose.
     Untied {
         /// Its identity.
@@ -105,16 +105,16 @@ pub enum Work {
     /// A value that was written to an attribute of a shape, which may have been deleted.
     Write { shape: Shape, field: Field, value: Value },
     /// A constraint or check that went with a deleted shape.
-    Tie { shape: Shape, piece: Piece },
+    Tie { shape: Shape, piece: Box<Piece> },
     /// A definition that was rejected as a cycle or a conflict.
-    Rejected { rejection: Rejection, piece: Piece },
+    Rejected { rejection: Box<Rejection>, piece: Box<Piece> },
     /// The id that its author gave something, which shows another because an earlier one has that id too.
     Renamed { thing: Thing, from: String, to: String },
     /// A freeze that was rejected, so that its shapes can move.
-    Unfrozen(Rejection),
+    Unfrozen(Box<Rejection>),
     /// Something that was removed since another edit claimed its identity, when its own had left the servers' past. A freeze
     /// or a post has no piece. It needs level 8.
-    Ousted { name: String, piece: Option<Piece> },
+    Ousted { name: String, piece: Option<Box<Piece>> },
 }
 
 /// The kinds of thing that have ids.
@@ -171,11 +171,11 @@ impl Entry {
             Work::Write { shape, field, value } => {
                 Piece::write(&shape.name, shape.handle, field.name(), value.clone())
             }
-            Work::Tie { piece, .. } => piece.clone(),
+            Work::Tie { piece, .. } => *piece.clone(),
             Work::Rejected { piece, rejection } => {
                 piece.clone().replacing(rejection.void.iter().map(|it| it.id).collect())
             }
-            Work::Ousted { piece, .. } => piece.clone()?,
+            Work::Ousted { piece, .. } => *piece.clone()?,
             Work::Renamed { .. } | Work::Unfrozen(_) => return None,
         };
         Some(piece.for_entry(self.key()))
@@ -190,7 +190,7 @@ impl Entry {
         if let Work::Tie { piece, .. } | Work::Rejected { piece, .. } = &mut self.work
             && let Some(named) = known.named_in(piece)
         {
-            *piece = named;
+            **piece = named;
         }
         if let Work::Write { shape, .. } | Work::Tie { shape, .. } = &mut self.work
             && shape.identity() == known.identity()

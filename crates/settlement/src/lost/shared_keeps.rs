@@ -27,13 +27,13 @@ pub(super) fn insert(
             .enumerate()
             .filter_map(|(at, it)| if let Row::Replaced(it) = it { Some((at, it)) } else { None })
     };
-    let set_anew = BTreeSet::from_iter(steps().flat_map(|it| &it.1.keeps).map(|it| (it.0, &it.1)));
+    let set_anew = BTreeSet::from_iter(steps().flat_map(|it| it.1.keeps.iter()).map(|it| (it.0, it.1)));
     let (mut new, mut shared) = (BTreeMap::<Priority, Replaced>::new(), BTreeSet::new());
     for (place @ (shape, field), shares) in shares {
         let Some(attr) = layout.raw().attr_of(*shape, field) else { continue };
         let is_whole = shares.first().is_some_and(|it| it.1 == notes::kept(layout, place))
             && shares.iter().all(|it| gestures.row_of_overdue(it.0).is_some());
-        if !is_whole || set_anew.contains(&(*shape, field)) {
+        if !is_whole || set_anew.contains(place) {
             continue;
         }
         let later =
@@ -41,7 +41,7 @@ pub(super) fn insert(
         for ((edit, _), slot) in shares.iter().zip([layout.raw().slot(attr)].into_iter().chain(later)) {
             let row =
                 new.entry(*edit).or_insert_with(|| gestures.row_of_overdue(*edit).expect("it is overdue"));
-            row.keeps.push((*shape, field.clone(), slot));
+            row.keeps.push(&(*shape, field.clone(), slot));
         }
         shared.insert(place.clone());
     }

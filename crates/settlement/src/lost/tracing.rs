@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use super::{Row, Work};
 use crate::AnnalsError;
 use crate::notes::Place;
-use crate::stepper::{Ended, Severed};
+use crate::severed::{Ended, Endings, Severed};
 
 /// Gives each lost write that has no winner the newest of the writes and constraints that brought its attribute a value: a
 /// colleague's, if any is. That can take a step for each constraint in a group.
@@ -21,7 +21,7 @@ pub(crate) fn trace_winners(
     layout: &Layout,
     mut severed: Severed,
     rows: &mut [Row],
-    mut replay: impl FnMut(&Severed, &BTreeSet<Priority>) -> Result<Severed, AnnalsError>,
+    mut replay: impl FnMut(&Endings, &BTreeSet<Priority>) -> Result<Severed, AnnalsError>,
 ) -> Result<(), AnnalsError> {
     let mut untraced = Vec::from_iter(rows.iter_mut().filter_map(|row| {
         let Row::Lost(entry) = row else { return None };
@@ -29,8 +29,8 @@ pub(crate) fn trace_winners(
         Some((layout.raw().attr_of(shape.identity(), field)?, entry))
     }));
     let mut wishes = BTreeSet::new();
-    loop {
-        let (mut tracer, replayed) = (Tracer::new(layout, &severed), wishes.len());
+    while !untraced.is_empty() {
+        let (mut tracer, replayed) = (Tracer::new(layout, severed.all()), wishes.len());
         untraced.retain_mut(|(attr, entry)| {
             let (loser, Behind { mut newest, hidden }) = (entry.loser(), tracer.behind(Stop::Here(*attr)));
             let hidden = hidden.filter(|_| newest.iter().all(|it| it.writer() == loser));
@@ -40,15 +40,16 @@ pub(crate) fn trace_winners(
             hidden.is_some()
         });
         if wishes.len() == replayed {
-            return Ok(());
+            break;
         }
-        let again = replay(&severed, &wishes)?;
-        severed.extend(again);
+        let again = replay(severed.all(), &wishes)?;
+        severed.append(again);
     }
+    Ok(())
 }
 
 /// What has brought an attribute of a solved layout its value.
-pub(crate) fn behind(layout: &Layout, severed: &Severed, attr: Attr) -> Behind {
+pub(crate) fn behind(layout: &Layout, severed: &Endings, attr: Attr) -> Behind {
     Tracer::new(layout, severed).behind(Stop::Here(attr))
 }
 
@@ -78,13 +79,13 @@ struct Link<'a> {
 /// Follows no constraint twice.
 struct Tracer<'a> {
     layout: &'a Layout,
-    severed: &'a Severed,
+    severed: &'a Endings,
     flow: Flow<'a>,
     known: FxHashMap<Stop<'a>, Behind>,
 }
 
 impl<'a> Tracer<'a> {
-    fn new(layout: &'a Layout, severed: &'a Severed) -> Self {
+    fn new(layout: &'a Layout, severed: &'a Endings) -> Self {
         Self { layout, severed, flow: layout.raw().solver().flow(), known: FxHashMap::default() }
     }
 

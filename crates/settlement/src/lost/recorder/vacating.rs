@@ -128,6 +128,11 @@ impl Recorder {
         let piece = layout.shape_with(id).map(|it| it.piece());
         let piece = piece.or_else(|| Some(layout.constraint_with(id)?.piece(None)));
         let piece = piece.or_else(|| Some(layout.check_with(id)?.piece()));
-        self.lose(Entry { id, work: Work::Ousted { name, piece }, winner: None, sure: true });
+        self.lose(Entry {
+            id,
+            work: Work::Ousted { name, piece: piece.map(Box::new) },
+            winner: None,
+            sure: true,
+        });
     }
 }
