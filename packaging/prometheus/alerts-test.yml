@@ -63,6 +63,16 @@ tests:
           - { labels: '{alertname="LoftNodesLongGone"}', value: 1 }
           - { labels: '{alertname="LoftNotCaughtUp"}', value: 1 }
           - { labels: '{alertname="LoftSettlementStalled"}', value: 1 }
+  - name: a worker is stuck
+    interval: 1m
+    input_series:
+      - { series: 'loft_stuck_workers{instance="a1"}', values: 1x5 }
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="LoftWorkerStuck"}', value: 1 }
+
   - name: a disk ails while nobody edits
     interval: 1m
     input_series:

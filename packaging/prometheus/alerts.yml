@@ -97,6 +97,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} takes seconds to sync, or its temporary folder is full. `loft status` says which."
 
+      - alert: LoftWorkerStuck
+        expr: loft_stuck_workers > 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "A worker of {{ $labels.instance }} has been on one job for minutes. `loft status` says which. Restart the server if it does not end."
+
       - alert: LoftOverBudget
         expr: loft_over_budget == 1
         for: 15m

@@ -12,14 +12,13 @@ use axum::http::header::{CONTENT_DISPOSITION, CONTENT_LENGTH, CONTENT_TYPE};
 use axum::http::{HeaderMap, HeaderName, StatusCode};
 use axum::response::{IntoResponse, Response};
 use futures_util::StreamExt;
-use futures_util::future::try_join;
 use loft_access::Role;
 use loft_exchange::{
     Bill, Caveat, Choices, ExportOptions, Exported, Format, ImportOptions, Incoming, Report, Shortfall, Stock,
 };
 use loft_formats::{FormatError, ObjectWriter, edit_json, event};
 use loft_layout::{Layout, Rejection, Size};
-use loft_query::Query;
+use loft_query::{Matcher, Query};
 use tokio::io::AsyncWriteExt;
 use tokio::sync::Semaphore;
 use tokio_util::io::ReaderStream;
@@ -38,6 +37,8 @@ const MOST_PARTS_RETURNED: u64 = 50_000;
 /// The edit of a file that is larger than this is never returned.
 const MOST_BYTES_RETURNED: u64 = 8 << 20;
 const MOST_CHANGES_LISTED: usize = 10_000;
+/// The most shapes in a small part.
+const SMALL_PART_SHAPES: usize = 5_000;
 /// Of all the edits that wait.
 const WAITING_BYTES: usize = 128 << 20;
 
@@ -183,17 +184,18 @@ pub async fn paper_of_a_part(
 ) -> Result<Download, Problem> {
     let basis = catch_up_settled(live, call, true).await?;
     call.allow_for_layout(live).await?;
-    let from = |basis| {
+    let from = |is_settled| {
         let write = write.clone();
-        live.read_small_part(basis, Some(part.clone()), |layout| write(layout, None))
+        live.with_copy_of(is_settled, move |layout| write(layout, None))
+    };
+    let is_small = move |layout: &Layout| {
+        part.is_quick() && Matcher::new(&part, layout).slots().nth(SMALL_PART_SHAPES).is_none()
     };
     let writing = async {
-        if basis != Basis::Settled {
-            if let Some(file) = from(&basis).await? {
-                return file;
-            }
-        } else if let (Some(Ok(settled)), Some(Ok(other))) =
-            try_join(from(&basis), from(&Basis::Live)).await?
+        if basis == Basis::Settled
+            && live.read(is_small).await?
+            && let Ok(settled) = from(true).await?
+            && let Ok(other) = from(false).await?
             && let Ok(Ok(Some(file))) = tokio::task::spawn_blocking(|| settled.if_equal_to(other)).await
         {
             return Ok(file);

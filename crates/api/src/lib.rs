@@ -6,6 +6,7 @@
 mod attempts;
 mod branches;
 mod call;
+mod chores;
 mod comments;
 mod consent;
 mod delivery;
@@ -30,6 +31,7 @@ mod writers;
 
 pub use attempts::{IMPORTS_KEY, all_attempts};
 pub use call::Call;
+pub use chores::{Chore, while_awaited};
 pub use draft::{Draft, Seal};
 pub use files::{Download, layout_for_export, paper_of_a_part, take_export_options};
 pub use host::{Goal, Host, Link, Moment, Update, Visit};

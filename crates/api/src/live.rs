@@ -15,7 +15,6 @@ use loft_access::User;
 use loft_authoring::{Authoring, Delivery};
 use loft_exchange::{Absence, Incoming, Report};
 use loft_layout::{Correction, Id, Layout, Refusal, Rejection, Request, Verdict, VerdictState, Writer};
-use loft_query::{Matcher, Query};
 use loft_record::{Finding, Inbox, OpenEntry};
 use loft_wire::{
     Author, Dialled, ErrorKind, Evidence, FeedItem, Proof, Sent, ToCopy, ToServer, Unpacker, Vector, Whose,
@@ -25,12 +24,10 @@ use tokio::sync::{Mutex, oneshot};
 use crate::draft::EditId;
 use crate::previews::Previews;
 use crate::writers::{Writers, new_writer};
-use crate::{Draft, Host, Link, Moment, Problem, Turns, Update};
+use crate::{Draft, Host, Link, Moment, Problem, Turns, Update, while_awaited};
 
 /// How often the layout is looked at while something is awaited in it.
 const LOOK_INTERVAL: Duration = Duration::from_millis(10);
-/// The most shapes in a small part.
-const SMALL_PART_SHAPES: usize = 5_000;
 
 /// Says, until it is dropped, that a request may give this server an edit of the writer.
 pub(crate) type Sending = Arc<Writer>;
@@ -138,26 +135,6 @@ impl Live {
             _ => {
                 self.with_copy_of(*basis == Basis::Settled, |layout| work(layout, &Absence::default())).await
             }
-        }
-    }
-
-    /// Does work on a part of the layout itself, which holds that up for less time than a clone would. It does nothing
-    /// unless the part is small and quick to find, and the basis lacks no site.
-    pub(crate) async fn read_small_part<T: Send + 'static>(
-        &self,
-        basis: &Basis,
-        part: Option<Query>,
-        work: impl FnOnce(&Layout) -> T + Send + 'static,
-    ) -> Result<Option<T>, Problem> {
-        let Some(part) = part.filter(Query::is_quick) else { return Ok(None) };
-        let attempt = move |layout: &Layout| {
-            let is_small = Matcher::new(&part, layout).slots().nth(SMALL_PART_SHAPES).is_none();
-            is_small.then(|| work(layout))
-        };
-        match basis {
-            Basis::Live => self.read(attempt).await,
-            Basis::Settled => self.read_settled(attempt).await,
-            Basis::Without(_) => Ok(None),
         }
     }
 
@@ -581,11 +558,14 @@ impl Live {
     ) -> Result<T, Problem> {
         let turn = self.clone_turn.take().await;
         let (mut layout, moment) = cloning.await?;
-        let working = tokio::task::spawn_blocking(move || {
-            let result = work(&mut layout, moment);
-            drop(layout);
-            drop(turn);
-            result
+        let working = while_awaited("a question", |chore| {
+            tokio::task::spawn_blocking(move || {
+                chore.adopt(&mut layout);
+                let result = work(&mut layout, moment);
+                drop(layout);
+                drop(turn);
+                result
+            })
         });
         working.await.map_err(|_| stopped())
     }

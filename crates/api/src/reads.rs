@@ -296,18 +296,10 @@ pub async fn problems(State(live): State<Live>, mut call: Call) -> Result<Respon
     let listing = ProblemListing::asked_in(&mut call)?;
     let basis = catch_up_settled(&live, &mut call, false).await?;
     call.allow_for_layout(&live).await?;
-    let part = listing.query.clone();
-    let list = move |layout: &Layout, absence: &Absence| {
+    let reading = live.with_copy_on(&basis, move |layout, absence| {
         let problems = listing.query.as_ref().map_or_else(|| layout.problems(), |it| it.problems(layout));
         listing.of(layout, problems, absence)
-    };
-    let reading = async {
-        let quickly = list.clone();
-        match live.read_small_part(&basis, part, |layout| quickly(layout, &Absence::default())).await? {
-            Some(answer) => Ok(answer),
-            None => live.with_copy_on(&basis, |layout, absence| list(layout, absence)).await,
-        }
-    };
+    });
     in_time_on(&live, &call, "the layout, which is busy", reading).await
 }
 

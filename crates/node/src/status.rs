@@ -110,6 +110,7 @@ pub(crate) async fn of(node: &Node) -> NodeStatus {
         awaits_turn: false,
         is_full: false,
         ailments: node.ailments.all(),
+        stuck: loft_api::Chore::stuck(std::time::Instant::now()),
         problem,
         forks: server.iter().flat_map(|server| recent_forks(node, server)).collect(),
         fullness: crate::size::fullness(),

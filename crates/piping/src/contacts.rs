@@ -9,6 +9,7 @@ use crate::geometry::{Body, Line, Point, ROUNDING, grown};
 use crate::joints::Part;
 use crate::memo::recall;
 use crate::nearby::{Nearby, Sort};
+use crate::piles::MOST_CENTRED;
 use crate::{EndView, Plant};
 
 /// The attribute that gives a drawing depth. Piping on one deck does not touch that on another.
@@ -162,18 +163,26 @@ impl Fitting {
 }
 
 impl Plant<'_> {
-    /// The pipes that touch a fitting, and how, oldest first.
-    pub(crate) fn contacts(self, index: &dyn Nearby, shape: u32) -> Vec<(u32, Contact)> {
-        recall!(self, shape, Vec<(u32, Contact)>, || {
-            let Some(body) = self.body(shape) else { return Vec::new() };
+    /// The pipes that touch a fitting, and how, oldest first. `None` if they are a [pile](crate::piles).
+    pub(crate) fn contacts(self, index: &dyn Nearby, shape: u32) -> Option<Vec<(u32, Contact)>> {
+        recall!(self, shape, Option<Vec<(u32, Contact)>>, || {
+            let Some(body) = self.body(shape) else { return Some(Vec::new()) };
             let tied = self.pipes_of(shape);
             let is_declared_open = EndView { plant: self, part: Part::fitting(shape) }.is_declared();
             let fitting = Fitting { body, flow: self.flow(shape, &tied), is_declared_open };
-            let near = self.within(index, grown(body.bounds, ROUNDING), Sort::Pipe);
-            let mut untied = self.at_height_of(shape, &tied, near.filter(|it| !tied.contains(it)).collect());
+            let near = || {
+                let near = self.within(index, grown(body.bounds, ROUNDING), Sort::Pipe);
+                near.filter(|it| tied.binary_search(it).is_err())
+            };
+            let mut untied = Vec::from_iter(near().take(MOST_CENTRED + 1));
+            if untied.len() > MOST_CENTRED {
+                untied = (!self.is_pile(shape, &tied, near())).then(|| near().collect())?;
+            }
+            let mut untied = self.at_height_of(shape, &tied, untied);
             self.keep_level_with(shape, &tied, &mut untied);
             let touching = untied.into_iter().chain(tied.iter().copied()).filter_map(|slot| {
-                let (line, is_tied) = (self.line(slot).filter(|it| it.length() > 0)?, tied.contains(&slot));
+                let (line, is_tied) =
+                    (self.line(slot).filter(|it| it.length() > 0)?, tied.binary_search(&slot).is_ok());
                 let held =
                     [0, 1].map(|index| is_tied && self.is_joined_to(Part { shape: slot, index }, shape));
                 let is_along = fitting.flow.is_none_or(|axis| line.runs_along(axis));
@@ -186,7 +195,9 @@ impl Plant<'_> {
             let own = Vec::from_iter(
                 touching.iter().filter(|it| matches!(it.1, Contact::Joint(_))).map(|it| &it.0),
             );
-            touching.iter().map(|(pipe, alone)| (pipe.slot, fitting.among(&own, pipe, *alone))).collect()
+            Some(
+                touching.iter().map(|(pipe, alone)| (pipe.slot, fitting.among(&own, pipe, *alone))).collect(),
+            )
         })
     }
 

@@ -29,7 +29,7 @@ pub(crate) fn along_flow(facing: usize, [from, to]: [Spot; 2]) -> [i64; 2] {
 }
 
 impl Plant<'_> {
-    /// The pipes that a fitting is joined to, each once.
+    /// The pipes that a fitting is joined to, each once, by slot.
     pub(crate) fn pipes_of(self, fitting: u32) -> Vec<u32> {
         recall!(self, fitting, Vec<u32>, || {
             let hosts = self.hosts(Part::fitting(fitting));

@@ -211,6 +211,11 @@ impl Body {
             && (from == to || sides.contains(&1) && sides.contains(&-1))
     }
 
+    /// Whether a line cuts it, or ends on it.
+    pub fn meets(self, line: Line) -> bool {
+        self.is_cut_by(line) || line.0.iter().any(|&end| self.touches(end))
+    }
+
     /// No line cuts a body with no area, so its place along a pipe is only a guess. It covers nothing beyond its bounds.
     pub fn may_cover(self, other: Self) -> bool {
         let ([low, high], [from, to]) = (self.bounds, other.bounds);

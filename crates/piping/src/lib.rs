@@ -15,6 +15,7 @@ mod memo;
 mod nearby;
 mod order;
 mod overlaps;
+mod piles;
 mod problem;
 mod reach;
 pub mod relations;
@@ -128,7 +129,7 @@ impl LayoutPiping for Layout {
         }
         let index = Plant::of(self).all_surroundings();
         let is_wanted = Plant::of(self).within_reach_of(&index, slots);
-        Plant::searching(self).problems(&index, |slot| is_wanted[slot as usize])
+        Plant::searching(self).problems(&index, |slot| is_wanted.as_ref().is_none_or(|it| it[slot as usize]))
     }
 
     fn problem_parts(&self) -> usize {

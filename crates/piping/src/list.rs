@@ -59,6 +59,9 @@ impl Plant<'_> {
         part: usize,
         is_wanted: impl Fn(u32) -> bool,
     ) -> Vec<Problem> {
+        if self.layout.is_unwanted() {
+            return Vec::new();
+        }
         let slots = part as u32 * PART_SLOTS..self.layout.shape_slots().min((part as u32 + 1) * PART_SLOTS);
         let freezes = self.layout.freezes().take_while(|_| part == 0);
         let breaches = freezes.flat_map(|freeze| [freeze.deletions(), freeze.disputes()]).flatten();
@@ -76,6 +79,7 @@ impl Plant<'_> {
         }
         let shapes = slots.filter(|&slot| is_wanted(slot) && self.layout.shape_at(slot).is_some());
         found.extend(self.twin_codes(shapes.clone()));
+        let shapes = shapes.take_while(|_| !self.layout.is_unwanted());
         shapes.for_each(|shape| self.find_problems_of(index, shape, &mut found));
         found
     }

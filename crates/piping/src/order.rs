@@ -13,6 +13,7 @@ use loft_solver::in_range;
 
 use crate::geometry::{Line, ROUNDING, distance};
 use crate::joints::Part;
+use crate::memo::recall;
 use crate::{EndView, Nearby, Plant, Problem, ProblemKind, RANKS, Remedy};
 
 static RECORDS: LazyLock<[Field; 3]> = LazyLock::new(|| RECORDED_RANKS.map(|it| Field::Number(it.into())));
@@ -151,20 +152,28 @@ impl<'a> Plant<'a> {
         Some(Problem { remedy: Some(Remedy::Rank), ..problem })
     }
 
+    /// What is cut into a pipe, and then its guests, each with whether a constraint could move it.
+    fn all_along(self, index: &dyn Nearby, pipe: u32) -> Vec<(Part, bool)> {
+        recall!(self, pipe, Vec<(Part, bool)>, || {
+            let seats = self.seats(index, pipe).into_iter();
+            let seats = seats.filter(|it| it.span.is_some_and(|span| self.is_shortened_by(pipe, span)));
+            let parts = seats.filter_map(|it| Some(Part::fitting(it.fitting?.slot())));
+            let parts = parts.chain(self.guests(pipe, Wanted::All).into_iter().map(|it| it.end.part));
+            parts.map(|part| (part, self.tied_to(part).next().is_some())).collect()
+        })
+    }
+
     /// No edit says when a fitting came into a pipe that it is not tied to, so it has no rank. That matters once it has a
     /// neighbour there, and a constraint could move either. One that is not declared open is listed as loose.
     pub(crate) fn unwatched_place(self, index: &dyn Nearby, fitting: u32) -> Option<Problem> {
         let part = self.parts_of(fitting).find(|it| !it.is_end())?;
         EndView { plant: self, part }.is_declared().then_some(())?;
-        let is_led = |part| self.tied_to(part).next().is_some();
+        let is_led = self.tied_to(part).next().is_some();
         self.berths(index, fitting).into_iter().find_map(|(pipe, berth)| {
             let is_cut_in = self.is_shortened_by(pipe, berth?.span);
             (is_cut_in && !self.tied_to(part).any(|it| it == pipe)).then_some(())?;
-            let seats = self.seats(index, pipe).into_iter();
-            let seats = seats.filter(|it| it.span.is_some_and(|span| self.is_shortened_by(pipe, span)));
-            let others = seats.filter_map(|it| Some(Part::fitting(it.fitting?.slot())));
-            let mut others = others.chain(self.guests(pipe, Wanted::All).into_iter().map(|it| it.end.part));
-            let other = others.find(|&it| it != part && (is_led(it) || is_led(part)))?;
+            let mut others = self.all_along(index, pipe).into_iter();
+            let (other, _) = others.find(|&(it, is_led_too)| it != part && (is_led_too || is_led))?;
             let shapes = [fitting, pipe, other.shape];
             let [own, pipe, other] = shapes.map(|shape| self.raw().shape_name(shape));
             let message = format!(

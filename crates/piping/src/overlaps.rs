@@ -19,7 +19,9 @@ impl Plant<'_> {
                 found.extend(self.pile(shape, along.map(|(it, at)| (it, self.pipe_overlap(shape, it, at)))));
             }
             Some((Sort::Fitting, _)) => {
-                let contacts = self.contacts(index, shape);
+                let Some(contacts) = self.contacts(index, shape) else {
+                    return found.push(self.piled(shape));
+                };
                 found.extend(contacts.iter().filter_map(|&(pipe, contact)| self.doubt(shape, pipe, contact)));
                 let is_new =
                     |pipe| !contacts.iter().any(|it| it.0 == pipe && matches!(it.1, Contact::Doubt(_)));
@@ -63,12 +65,16 @@ impl Plant<'_> {
     fn pile(self, shape: u32, overlaps: impl Iterator<Item = (u32, Problem)>) -> Vec<Problem> {
         let mut overlaps = Vec::from_iter(overlaps.take(MOST_NAMED + 1));
         if overlaps.len() > MOST_NAMED {
-            let message = format!("{} lies over more than {MOST_NAMED} others", self.raw().shape_name(shape));
-            return vec![self.between(ProblemKind::Overlap, &[shape], None, message)];
+            return vec![self.piled(shape)];
         }
         overlaps.retain(|it| self.raw().shape_id(it.0) < self.raw().shape_id(shape));
         overlaps.sort_unstable_by_key(|it| self.raw().shape_id(it.0));
         overlaps.into_iter().map(|(_, problem)| problem).collect()
+    }
+
+    fn piled(self, shape: u32) -> Problem {
+        let message = format!("{} lies over more than {MOST_NAMED} others", self.raw().shape_name(shape));
+        self.between(ProblemKind::Overlap, &[shape], None, message)
     }
 
     fn pipe_overlap(self, pipe: u32, other: u32, at: Point) -> Problem {
@@ -123,7 +129,7 @@ impl Plant<'_> {
                 matches!((place.map(|it| contacts[it].1), theirs), (Ok(Contact::Joint(own)), Contact::Joint(theirs))
                     if own[1].min(theirs[1]) - own[0].max(theirs[0]) > ROUNDING)
             };
-            let pipes = self.contacts(index, other).into_iter().filter(clashes).map(|it| it.0);
+            let pipes = self.contacts(index, other)?.into_iter().filter(clashes).map(|it| it.0);
             let shapes = Vec::from_iter([fitting, other].into_iter().chain(pipes.take(MOST_NAMED)));
             let [own, under, pipe] = shapes.first_chunk()?.map(|shape| self.raw().shape_name(shape));
             let (message, at) = (format!("{own} lies over {under} on {pipe}"), body.map(|it| it.middle()));

@@ -3,6 +3,9 @@
 //! A problem is found from its first shape. It names what that is tied to or touches, a few steps on, or what it has the name
 //! or the origin of. A new kind of problem that looks further must be added here.
 
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
 use loft_layout::raw::PIPE_KIND;
 use loft_layout::{Crew, ShapeView};
 use rustc_hash::FxHashSet;
@@ -16,24 +19,35 @@ use crate::tree::Tree;
 const STEPS: usize = 4;
 /// More than the ends at one joint can be apart.
 const MARGIN: i64 = 8 * ROUNDING;
+/// Searching a shape costs about as much as meeting so many.
+const MEETINGS_A_SHAPE: usize = 1_000;
 
 impl Plant<'_> {
     /// By slot, whether a shape may be the first of a problem that names one of `shapes` or a fitting of one, or that is a
-    /// breach of one's freeze.
-    pub(crate) fn within_reach_of(self, tree: &Tree, shapes: &[u32]) -> Vec<bool> {
+    /// breach of one's freeze. `None` if finding that would cost more than a search of all, as on a pile.
+    pub(crate) fn within_reach_of(self, tree: &Tree, shapes: &[u32]) -> Option<Vec<bool>> {
         let (mut is_in, mut fresh) = (vec![false; self.layout.shape_slots() as usize], shapes.to_vec());
         shapes.iter().for_each(|&it| is_in[it as usize] = true);
         let freezes = self.layout.freezes().filter(|it| it.shapes().any(|it| is_in[it.slot() as usize]));
         let freezes = FxHashSet::from_iter(freezes.map(|it| it.id()));
         let crew = Crew::for_items(self.layout.shape_count());
-        let mut afar = Vec::new();
+        let (mut afar, meetings) = (Vec::new(), AtomicUsize::new(0));
+        let most_meetings = MEETINGS_A_SHAPE * self.layout.shape_count();
         for step in 0..STEPS {
             let next_to = |job: &[u32]| {
-                let tied = job.iter().flat_map(|&it| self.piping_tied_to(it));
-                let near = job.iter().filter_map(|&it| self.surroundings(it)).flat_map(|it| tree.meeting(it));
-                FxHashSet::from_iter(tied.chain(near).filter(|&it| !is_in[it as usize]))
+                let mut next = FxHashSet::default();
+                for &shape in job.iter().take_while(|_| meetings.load(Relaxed) <= most_meetings) {
+                    let near = self.surroundings(shape).into_iter().flat_map(|it| tree.meeting(it));
+                    let met = self.piping_tied_to(shape).chain(near);
+                    let met = met.inspect(|&it| next.extend((!is_in[it as usize]).then_some(it)));
+                    meetings.fetch_add(met.count(), Relaxed);
+                }
+                next
             };
             fresh = crew.map(fresh.chunks(1024), next_to).into_iter().flatten().collect();
+            if meetings.load(Relaxed) > most_meetings {
+                return None;
+            }
             fresh.retain(|&it| !std::mem::replace(&mut is_in[it as usize], true));
             if step == 0 {
                 let own = Tree::of(&Vec::from_iter(
@@ -48,7 +62,7 @@ impl Plant<'_> {
             }
         }
         afar.into_iter().for_each(|it| is_in[it as usize] = true);
-        is_in
+        Some(is_in)
     }
 
     /// An index of the surroundings of all the piping.

@@ -85,7 +85,7 @@ impl<'a> Plant<'a> {
         })
     }
 
-    /// The pipes that a fitting is or may be in, oldest first, with its place in each if that can be told.
+    /// The pipes that a fitting is or may be in, oldest first, with its place in each if that can be told. On a pile it has none.
     pub(crate) fn berths(self, index: &dyn Nearby, fitting: u32) -> Vec<(u32, Option<Berth>)> {
         recall!(self, fitting, Vec<(u32, Option<Berth>)>, || {
             let berth = |(pipe, contact)| match contact {
@@ -93,7 +93,8 @@ impl<'a> Plant<'a> {
                 Contact::Doubt(_) => Some((pipe, None)),
                 Contact::Crossing => None,
             };
-            let mut berths = Vec::from_iter(self.contacts(index, fitting).into_iter().filter_map(berth));
+            let Some(contacts) = self.contacts(index, fitting) else { return Vec::new() };
+            let mut berths = Vec::from_iter(contacts.into_iter().filter_map(berth));
             if self.has_heights() && self.raw().kind(fitting) != "pump" {
                 berths.retain(|it| !self.is_riser(it.0));
                 berths.extend(self.berths_in_risers(index, fitting, !berths.is_empty()));
@@ -134,16 +135,28 @@ impl<'a> Plant<'a> {
         risers.into_iter().filter_map(berth).collect()
     }
 
-    /// The fittings that are or may be in a pipe, from its start on.
+    /// The fittings that are or may be in a pipe, from its start on. If one is on a pile, a single seat in the pipe's own name stands for all.
     pub(crate) fn seats(self, index: &dyn Nearby, pipe: u32) -> Vec<Seat<'a>> {
         let Some(line) = self.line(pipe) else { return Vec::new() };
-        let is_near = |&fitting: &u32| {
-            self.body(fitting)
-                .is_some_and(|it| it.is_cut_by(line) || line.0.iter().any(|&end| it.touches(end)))
+        let is_near = |&fitting: &u32| self.body(fitting).is_some_and(|it| it.meets(line));
+        let is_piled_on_it = |fitting| {
+            self.contacts(index, fitting).is_none() && {
+                let tied = self.pipes_of(fitting);
+                tied.contains(&pipe) || self.lies_under(pipe, fitting, &tied)
+            }
         };
-        let mut fittings = self.tied_to_pipe(pipe);
-        fittings.retain(|&it| is_fitting(self.raw().kind(it)));
-        fittings.extend(self.within(index, grown(line.bounds(), ROUNDING), Sort::Fitting).filter(is_near));
+        let tied = self.tied_to_pipe(pipe).into_iter().filter(|&it| is_fitting(self.raw().kind(it)));
+        let near = self.within(index, grown(line.bounds(), ROUNDING), Sort::Fitting).filter(is_near);
+        let is_told = |&fitting: &u32| !self.layout.is_unwanted() && !is_piled_on_it(fitting);
+        let fittings: Option<Vec<_>> = tied.chain(near).map(|it| Some(it).filter(is_told)).collect();
+        let Some(mut fittings) = fittings else {
+            return vec![Seat {
+                name: self.raw().shape_name(pipe),
+                fitting: None,
+                span: None,
+                berths: Vec::new(),
+            }];
+        };
         fittings.sort_unstable();
         fittings.dedup();
         let seat = |slot| {

@@ -1,8 +1,10 @@
 //! What lies on what: each pipe is cut right, or is a problem. Lengths are in millimetres.
 
+use std::cell::Cell;
+
 use loft_authoring::Authoring;
-use loft_layout::{Field, Layout, Request, Value, Writer, format_mm};
-use loft_piping::{Fittings, LayoutPiping};
+use loft_layout::{Field, Layout, Leash, Reading, Request, Value, Writer, format_mm};
+use loft_piping::{Area, Fittings, LayoutPiping, Nearby, Sort};
 
 const MAIN: [i64; 4] = [0, 0, 4800, 0];
 const BRANCH: [i64; 4] = [2400, 0, 2400, 3000];
@@ -234,6 +236,73 @@ fn a_run_that_turns_into_its_tank_is_listed_unless_it_is_meant_to_be_there() {
 fn a_pile_has_one_problem_for_each_shape() {
     let yard = (0..99).fold(Yard::with_main(), |yard, index| yard.pipe(&format!("P{index}"), MAIN));
     assert_eq!(yard.wrongs().len(), 100);
+}
+
+/// An index that counts the shapes that it gives, and cuts a leash after so many.
+struct Counting {
+    shapes: Vec<(u32, Sort)>,
+    given: Cell<usize>,
+    leash: Option<(usize, Leash)>,
+}
+
+impl Nearby for Counting {
+    fn near(&self, _: Area, sort: Sort) -> Box<dyn Iterator<Item = u32> + '_> {
+        Box::new(self.shapes.iter().filter(move |it| it.1 == sort).map(|it| it.0).inspect(|_| {
+            self.given.set(self.given.get() + 1);
+            self.leash.iter().filter(|it| it.0 == self.given.get()).for_each(|it| it.1.cut());
+        }))
+    }
+}
+
+impl Yard {
+    /// Pipes with a valve each, all on one spot. Their heights have each pipe's cuts worked out.
+    fn with_pile(count: usize) -> Self {
+        (0..count).fold(Self(Layout::new()).edit(Request::TurnOn(Reading::Heights)), |yard, n| {
+            let yard = yard.pipe(&format!("P{n}"), MAIN).put(&format!("V{n}"), "valve", [2400, 0], VALVE);
+            yard.tie(&format!("V{n}.cy = P{n}.y1")).say(&format!("V{n}.sits_open"), "later")
+        })
+    }
+
+    /// How many shapes a search looks at, if its leash is cut after so many.
+    fn looks(&self, most: Option<usize>) -> usize {
+        let sort = |kind| if kind == "pipe" { Sort::Pipe } else { Sort::Fitting };
+        let (mut layout, leash) = (self.0.clone(), Leash::default());
+        layout.put_on(leash.clone());
+        let shapes = self.0.shapes().map(|it| (it.slot(), sort(it.kind()))).collect();
+        let index = Counting { shapes, given: Cell::new(0), leash: most.map(|it| (it, leash)) };
+        (0..layout.problem_parts()).for_each(|part| drop(layout.problems_in(&index, part)));
+        index.given.get()
+    }
+}
+
+#[test]
+fn a_pile_of_pipes_with_valves_costs_the_same_for_each_shape_however_high_it_is() {
+    for count in [40, 80, 600] {
+        let yard = Yard::with_pile(count);
+        let looks = yard.looks(None);
+        assert!(looks < 200 * count, "{looks} for {count}");
+        let piled = yard.0.problems().into_iter().filter(|it| it.message.contains("more than 16 others"));
+        assert_eq!(piled.count(), 2 * count);
+        assert!(Fittings::of(&yard.0).pieces(yard.0.shape("P7").unwrap()).is_none());
+    }
+}
+
+#[test]
+fn a_pile_spoils_no_pipe_on_another_deck_and_pipes_on_many_decks_are_no_pile() {
+    let on_deck = |yard: Yard, n, deck: usize| {
+        let deck = deck.to_string();
+        yard.say(&format!("P{n}.deck"), &deck).say(&format!("V{n}.deck"), &deck)
+    };
+    let piled = (0..40).fold(Yard::with_pile(40), |yard, n| on_deck(yard, n, 1));
+    assert_eq!(piled.pipe("M", MAIN).say("M.deck", "2").cuts("M"), "4800");
+    let stacked = (0..40).fold(Yard::with_pile(40), |yard, n| on_deck(yard, n, n));
+    assert_eq!(stacked.cuts("P7"), "2265 V7, V7 2265");
+}
+
+#[test]
+fn a_search_ends_with_the_shape_in_hand_once_its_leash_is_cut() {
+    let yard = Yard::with_pile(200);
+    assert!(yard.looks(Some(500)) < 700 && yard.looks(None) > 10_000);
 }
 
 #[test]

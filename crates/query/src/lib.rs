@@ -23,7 +23,6 @@ mod area;
 mod census;
 mod choices;
 mod condition;
-mod leash;
 mod lexer;
 mod matcher;
 mod parser;
@@ -40,7 +39,7 @@ pub use area::Area;
 pub use census::{Share, census};
 pub use choices::{choosing, chosen};
 use condition::{Condition, Reach, Region, Subject, Test};
-pub use leash::Leash;
+pub use loft_layout::Leash;
 pub use matcher::Matcher;
 pub use text::{fold, quoted};
 

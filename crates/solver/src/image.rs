@@ -29,10 +29,10 @@ pub trait InPieces {
 /// Implements [`InPieces`], given the fields that implement it too, all others, and any that are stored in another way.
 #[macro_export]
 macro_rules! in_pieces {
-    ($type:ty: $($nested:ident),*; $($field:ident),+ $(; $left_out:ident)?) => {
+    ($type:ty: $($nested:ident),*; $($field:ident),+ $(; $($left_out:ident),+)?) => {
         impl $crate::image::InPieces for $type {
             fn write<'a>(&'a self, to: &mut impl $crate::image::Writes<'a>) {
-                let Self { $($nested,)* $($field,)+ $($left_out: _)? } = self;
+                let Self { $($nested,)* $($field,)+ $($($left_out: _),+)? } = self;
                 $($nested.write(to);)*
                 $(to.piece($field);)+
             }

@@ -30,6 +30,11 @@ pub fn page(node: &Node, status: &NodeStatus) -> Response {
             "Whether its fsyncs take seconds, or its temporary folder is full or unusable.",
             !status.ailments.is_empty(),
         ),
+        gauge(
+            "loft_stuck_workers",
+            "Workers that have been on one job for a minute.",
+            status.stuck.len() as f64,
+        ),
         gauge("process_resident_memory_bytes", "Resident memory.", status.memory_bytes as f64),
     ];
     let feed = status.server.as_ref().map(|server| (server.copies, server.latest_us));

@@ -57,6 +57,9 @@ pub struct NodeStatus {
     /// What is wrong with its disks, though it may save.
     #[serde(default)]
     pub ailments: Vec<String>,
+    /// Which of its work has gone on for far too long.
+    #[serde(default)]
+    pub stuck: Vec<String>,
     /// Why it does not take edits, or `None` if it does.
     pub problem: Option<String>,
     /// The server's own account. There is none while its data folder is being read, or cannot be written.
@@ -113,6 +116,7 @@ impl NodeStatus {
             certificate_days: None,
             forks: Vec::new(),
             ailments: Vec::new(),
+            stuck: Vec::new(),
             awaits_turn: last.is_none(),
             ..last.cloned().unwrap_or_default()
         }

@@ -55,3 +55,27 @@ async fn a_parts_file_needs_a_check_of_the_whole_layout_unless_the_live_one_give
         assert_eq!(std::mem::take(&mut server.script().vouchings), checks, "{query}");
     }
 }
+
+/// One pipe's search can take in the whole layout, as when all is frozen together.
+#[tokio::test]
+async fn a_parts_problems_and_papers_are_worked_out_on_no_lane() {
+    let server = Scripted::default();
+    let pipe = |n| format!(r#"{{"op":"create","shape":"P{n}","kind":"pipe","x2":900,"y2":{n},"bore":50}}"#);
+    let batch = format!(r#"{{"op":"batch","edits":[{}]}}"#, Vec::from_iter((0..500).map(pipe)).join(","));
+    server
+        .script()
+        .layout
+        .author(Writer::from_random(1), 1, &loft_formats::parse_edit(&batch).unwrap())
+        .unwrap();
+    let allocations = async |path: &str| {
+        server.script().lines = [ToCopy::CaughtUp].into();
+        let response = server.routes(Router::new()).ask(SECRET, &format!("GET {path}"), "").await;
+        assert!(response.status().is_success());
+        std::mem::take(&mut server.script().allocations_on_lanes)
+    };
+    let cloning = allocations("problems").await;
+    for path in ["problems?where=id=P7", "problems?where=id=P7&sync=true", "export?format=svg&where=id=P7"] {
+        let made = allocations(path).await;
+        assert!(made <= 2 * cloning + 50, "{path} makes {made}, and a clone {cloning}");
+    }
+}

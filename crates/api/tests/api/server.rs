@@ -48,6 +48,8 @@ pub struct Script {
     pub has_late_arbiter: bool,
     /// How often it has checked its whole layout.
     pub vouchings: usize,
+    /// A measure of the work that visits have done.
+    pub allocations_on_lanes: u64,
 }
 
 pub fn reached(edit: &Edit) -> ToCopy {
@@ -148,9 +150,10 @@ impl Host for Scripted {
     }
 
     fn visit(&self, visit: Visit) {
-        let Script { layout, time_us, .. } = &mut *self.script();
+        let Script { layout, time_us, allocations_on_lanes, .. } = &mut *self.script();
         layout.solve();
-        visit(Ok((layout, Moment { visible: Vector::default(), time_us: *time_us })));
+        let moment = Moment { visible: Vector::default(), time_us: *time_us };
+        *allocations_on_lanes += allocation_counter::measure(|| visit(Ok((layout, moment)))).count_total;
     }
 
     fn visit_settled(&self, read: Box<dyn FnOnce(&Layout) + Send>) {

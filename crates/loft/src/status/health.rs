@@ -97,7 +97,7 @@ impl Survey<'_> {
         let lasting = status.server.as_ref().and_then(|server| self.lasting(node, status, server));
         let known = joined([hindrance(answer), lasting]).or_else(|| self.unchecked(status));
         let fullness = status.is_full.then(|| "at its limit of connections: it closes new ones".into());
-        let ailments = joined(status.ailments.iter().cloned().map(Some));
+        let ailments = joined(status.stuck.iter().chain(&status.ailments).cloned().map(Some));
         let turn = status.awaits_turn.then(|| {
             "waiting for its turn to run, since its machine has started or its folder has changed".into()
         });

@@ -9,7 +9,7 @@ use axum::body::Body;
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use loft_api::Place;
+use loft_api::{Chore, Place, while_awaited};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
@@ -62,6 +62,11 @@ pub async fn light<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static)
     let (reply, answer) = oneshot::channel();
     spawn("past", || _ = reply.send(work()));
     answer.await.expect("a panic ends the process")
+}
+
+/// The same for work on layouts, whose searches end if this is dropped.
+pub async fn searching<T: Send + 'static>(what: &str, work: impl FnOnce(&Chore) -> T + Send + 'static) -> T {
+    while_awaited(what, |chore| light(move || work(&chore))).await
 }
 
 /// A file that is sent as it is written. If writing fails the connection is broken, so it never looks whole.

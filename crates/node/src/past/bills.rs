@@ -97,9 +97,10 @@ async fn list(
         Some(name) => Some(Source::released(&node, &name).await?),
         None => None,
     };
-    let written = aside::light(move || {
+    let written = aside::searching("a bill", move |chore| {
         let _turn = turn;
-        let (now, since) = (source.load()?, since.map(Source::load).transpose()?);
+        let (mut now, mut since) = (source.load()?, since.map(Source::load).transpose()?);
+        since.iter_mut().chain([&mut now]).for_each(|it| chore.adopt(&mut it.0));
         let is_old = |it: &Loaded| it.2.as_ref().is_some_and(|it| !it.states_allowances);
         bill.is_of_old_releases = is_old(&now) && since.as_ref().is_none_or(is_old);
         Download::of_bill(&bill, &stock(&now), since.as_ref().map(stock).as_ref())

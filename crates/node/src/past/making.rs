@@ -35,7 +35,7 @@ use super::{POLL_INTERVAL, absence, inspect, inspect_mut, inspect_until, returns
 use crate::process::Node;
 
 const SETTLING_PATIENCE: Duration = Duration::from_secs(20);
-const FINDING_PATIENCE: Duration = Duration::from_secs(90);
+pub(super) const FINDING_PATIENCE: Duration = Duration::from_secs(90);
 /// While people edit, a problem may stand for the first of these, and others may take its place for the second.
 const PROBLEM_PATIENCE: Duration = Duration::from_secs(10);
 const LULL_PATIENCE: Duration = Duration::from_secs(60);

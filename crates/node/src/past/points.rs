@@ -9,7 +9,9 @@ use loft_piping::Problem;
 use loft_release::{Contents, Digest};
 use loft_server::{Finding, Interim, Point, Worker};
 use tokio::sync::Notify;
+use tokio::time::timeout;
 
+use super::making::FINDING_PATIENCE;
 use super::{MAKING_TURNS, aside};
 use crate::inbox::Input;
 use crate::process::Node;
@@ -84,8 +86,9 @@ pub(super) async fn examine_points(node: Arc<Node>, point: Point) {
     loop {
         let (ruling, state) = node.past.points.newest[point as usize].next().await;
         let Ok(stores) = node.past.stores() else { continue };
-        let finding = aside::light(move || {
+        let finding = aside::searching("a state to release", move |chore| {
             let mut layout = state();
+            chore.adopt(&mut layout);
             layout.solve();
             let (contents, problems) = Contents::with_problems(&layout);
             let disk_problem =
@@ -97,7 +100,8 @@ pub(super) async fn examine_points(node: Arc<Node>, point: Point) {
             };
             (finding, (contents.state, problems))
         });
-        let (finding, examined) = finding.await;
+        // By then every release that waited for it has given up.
+        let Ok((finding, examined)) = timeout(FINDING_PATIENCE, finding).await else { continue };
         let is_leading = node.past.making_turns.available_permits() < MAKING_TURNS;
         *node.past.points.examined() = is_leading.then_some(examined);
         node.send(Input::Inspect(Box::new(move |server| server.handle_finding(point, finding))));

@@ -126,9 +126,10 @@ pub(super) async fn with_stored<T: Send + 'static>(
 ) -> Result<T, Problem> {
     let turn = layout_turn(node).await;
     let snapshot = Snapshot::of(node, state).await?;
-    aside::light(move || {
-        let _turn = turn;
-        Ok(work(&mut snapshot.load()?))
+    aside::searching("a release", move |chore| {
+        let (_turn, mut layout) = (turn, snapshot.load()?);
+        chore.adopt(&mut layout);
+        Ok(work(&mut layout))
     })
     .await
 }
@@ -276,12 +277,13 @@ async fn compare(mut call: Call, State(node): Asked, Path((_, name)): Named) -> 
         }
         None => Err(live.with_copy(std::mem::take).await?),
     };
-    let differences = aside::light(move || {
-        let _turn = turn;
-        let (from, parts) = (from.load()?, parts.each_ref().map(Option::as_ref));
-        Ok::<_, Problem>(match to {
-            Ok(release) => loft_release::compare_parts(&from, &release.load()?, parts, limit),
-            Err(present) => loft_release::compare_with_present(&from, &present, parts[0], limit),
+    let differences = aside::searching("a comparison", move |chore| {
+        let (_turn, is_release, parts) = (turn, to.is_ok(), parts.each_ref().map(Option::as_ref));
+        let [mut from, mut to] = [from.load()?, to.map_or_else(Ok, |it| it.load())?];
+        [&mut from, &mut to].into_iter().for_each(|layout| chore.adopt(layout));
+        Ok::<_, Problem>(match is_release {
+            true => loft_release::compare_parts(&from, &to, parts, limit),
+            false => loft_release::compare_with_present(&from, &to, parts[0], limit),
         })
     });
     Ok(([(CONTENT_TYPE, "application/json")], differences.await? + "\n").into_response())
