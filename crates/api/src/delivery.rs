@@ -77,8 +77,20 @@ impl Live {
         }
     }
 
+    /// Repairs each relation that edits have left at odds with its constraints, once.
+    pub async fn repair_relations(&self) -> Result<(), Problem> {
+        for repair in self.read(loft_authoring::repairs_for).await? {
+            match self.draft(Author::SECRET, repair).await {
+                Ok(draft) => self.save(&draft).await?,
+                Err(problem) if problem.is_unavailable() => return Err(problem),
+                Err(problem) => tracing::debug!("a relation is not repaired: {problem:?}"),
+            }
+        }
+        Ok(())
+    }
+
     /// Has a sweeper look once, and makes all the edits that it then asks for. It clears up after breaches too,
-    /// and ends the pins and the bounds that were removed unheard. Those show, so they wait while the layout is archived.
+    /// and ends the pins that were untied unheard. Those show, so they wait while the layout is archived.
     pub async fn sweep(&self, sweeper: &mut Sweeper, is_archived: bool) -> Result<(), Problem> {
         if self.read(Sweeper::is_needed).await? {
             self.sync().await?;
@@ -94,8 +106,7 @@ impl Live {
                     None if !is_archived => loft_authoring::deleting_spares(layout)
                         .or_else(|| loft_authoring::mending_returns(layout))
                         .or_else(|| is_loose().then_some(Request::Loosen))
-                        .or_else(|| lacks_cuts().then_some(Request::KeepCuts))
-                        .or_else(|| loft_authoring::renewing_bounds(layout)),
+                        .or_else(|| lacks_cuts().then_some(Request::KeepCuts)),
                     next => next,
                 }
             };

@@ -2,9 +2,9 @@
 
 use cassowary::strength::REQUIRED;
 use cassowary::{Constraint, Expression, RelationalOperator, Solver, Term, Variable};
-use loft_authoring::{Authoring, enforcer_of};
+use loft_authoring::{Authoring, enforcer_of, repairs_for};
 use loft_layout::{Layout, Reason, Refusal, Request, Value, Writer};
-use loft_piping::CheckPiping;
+use loft_piping::{CheckPiping, LayoutPiping, ProblemKind};
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 
@@ -80,7 +80,8 @@ impl Plant {
 
     fn make(&mut self, request: Request) {
         self.attempt(request).unwrap();
-        assert_eq!(self.problems(), [""; 0]);
+        assert_eq!((self.problems(), repairs_for(&self.0)), (Vec::new(), Vec::new()));
+        assert!(self.0.problems().iter().all(|it| it.kind != ProblemKind::Bound));
     }
 
     fn picture(&self) -> Vec<String> {
@@ -328,6 +329,107 @@ fn a_bound_that_cannot_push_is_refused_and_offered_as_a_check() {
     assert_eq!(plant.attempt(define("k", "B.x := 2000")).unwrap_err().reason, Reason::Conflict);
     plant.make(define("k", "C.x >= max(A.right, D.x) + 1"));
     assert_eq!(plant.at("C.x"), 5001.0);
+}
+
+#[test]
+fn deleting_one_bulkhead_leaves_the_clearance_from_another() {
+    for order in [["A", "D"], ["D", "A"]] {
+        let mut plant = Plant::boxes(&[0.0, 2000.0, 9000.0, 0.0]);
+        order.iter().for_each(|it| plant.make(define(it, &format!("B.x >= {it}.right + 600"))));
+        plant.make(Request::Delete { shape: "A".into() });
+        plant.make(set("D.x", 3000.0));
+        assert_eq!((plant.at("B.x"), plant.counts()), (3700.0, [1, 1]));
+    }
+}
+
+/// Two pipes of one length with a valve between them, as a cluster at some level relates them.
+fn either_side_of_a_valve(level: u32) -> Plant {
+    let mut plant = Plant(Layout::new());
+    plant.make(create("A", "pipe", &[("x2", 1000.0)]));
+    plant.make(create("V", "valve", &[("w", 100.0)]));
+    plant.make(create("C", "pipe", &[("x2", 4000.0)]));
+    ["V.x = A.x2", "C.x1 = V.right"].into_iter().for_each(|eq| plant.make(define(eq, eq)));
+    let relate = |it: &mut Layout| it.author(Writer::from_random(1), 0, &restate("e", "C.length = A.length"));
+    plant.0.authoring_at_level(level, relate).unwrap();
+    assert!(plant.0.constraint("e").unwrap().eq().contains("V.w"));
+    assert_eq!(plant.0.check("e").unwrap().rule().contains("V.w"), level == 8);
+    plant
+}
+
+#[test]
+fn an_equation_outlasts_a_shape_that_only_its_constraint_names() {
+    for mut plant in [8, 9].map(either_side_of_a_valve) {
+        plant.make(Request::Delete { shape: "V".into() });
+        assert_eq!([plant.at("C.x1"), plant.at("C.x2")], [1100.0, 2100.0]);
+        plant.make(set("A.x2", 700.0));
+        assert_eq!(plant.at("C.x2") - plant.at("C.x1"), plant.at("A.x2") - plant.at("A.x1"));
+        plant.make(remove("e"));
+        assert_eq!(plant.counts(), [0, 0]);
+    }
+}
+
+#[test]
+fn a_constraint_that_comes_without_its_relation_is_an_ordinary_one() {
+    let mut plant = either_side_of_a_valve(9);
+    let definition = plant.0.constraint("e").unwrap().request_for(None);
+    plant.make(remove("e"));
+    plant.make(definition);
+    assert_eq!((plant.0.constraint("e").unwrap().relation_key(), plant.counts()), (None, [3, 0]));
+}
+
+#[test]
+fn bounds_of_which_one_is_spelled_inside_another_need_no_repair() {
+    for eqs in [["B.x >= 600", "B.x >= round(A.right, 600)"], ["B.x >= C.x", "B.x >= max(A.x, C.x)"]] {
+        let mut plant = Plant::boxes(&[0.0, 2000.0, 0.0]);
+        eqs.iter().for_each(|eq| plant.make(define(eq, eq)));
+        plant.make(set("A.x", 3000.0));
+        assert_eq!(plant.at("B.x"), 3000.0);
+        plant.make(set("A.x", 0.0));
+        assert_eq!(plant.at("B.x"), 2000.0);
+    }
+}
+
+#[test]
+fn a_least_length_outlasts_a_fall() {
+    for level in [8, 9] {
+        let mut plant = Plant(Layout::new());
+        plant.make(create("P", "pipe", &[("x2", 3000.0)]));
+        let bound = |it: &mut Layout| it.author(Writer::from_random(1), 0, &define("c", "P.length >= 1000"));
+        plant.0.authoring_at_level(level, bound).unwrap();
+        for (name, mm) in [("P.z2", 30.0), ("P.y2", 9000.0), ("P.z2", 0.0), ("P.y2", 0.0), ("P.x2", 500.0)] {
+            plant.make(set(name, mm));
+        }
+        assert_eq!(plant.at("P.x2"), 1000.0);
+    }
+}
+
+#[test]
+fn a_bound_is_removed_while_its_input_is_a_text_and_others_come_and_go() {
+    let mut plant = Plant::boxes(&[0.0, 2000.0]);
+    plant.make(set("A.gap", 600.0));
+    plant.make(define("c", "B.x >= A.right + A.gap"));
+    plant.attempt(Request::Set { values: vec![("A.gap".into(), Value::Text("tbd".into()))] }).unwrap();
+    assert_eq!(repairs_for(&plant.0), []);
+    let mut other = plant.clone();
+    plant.make(remove("c"));
+    assert_eq!((plant.at("B.x"), plant.counts()), (2000.0, [0, 0]));
+
+    other.attempt(define("d", "B.x <= 9000")).unwrap();
+    other.attempt(set("A.gap", 2900.0)).unwrap();
+    let [repair] = &repairs_for(&other.0)[..] else { panic!() };
+    other.0.author(Writer::from_random(2), 0, repair).unwrap();
+    assert_eq!((other.at("B.x"), repairs_for(&other.0)), (3000.0, Vec::new()));
+    assert!(other.0.author(Writer::from_random(2), 0, repair).is_err());
+}
+
+#[test]
+fn a_pushed_shape_remembers_its_place_through_a_further_bound() {
+    let mut plant = cleared();
+    plant.make(set("A.x", 500.0));
+    plant.make(define("d", "C.right <= D.x - 500"));
+    plant.make(remove("d"));
+    plant.make(set("A.x", 0.0));
+    assert_eq!(plant.at("B.x"), 1000.0);
 }
 
 /// `Σ weight × x`, how that compares with a constant, and the constant.

@@ -41,10 +41,19 @@ pub struct Kept {
 /// The plan asks about all other work that would be overridden, and about every aim that would be missed.
 pub fn judge(base: &Base, now: &Layout, trial: Trial) -> (Plan, Layout) {
     let Trial { layout: mut after, time_us, mut requests, mut questions, .. } = trial;
-    after.clone_from(now);
-    if !requests.is_empty()
-        && let Err(refusal) = after.author(Trial::writer(), time_us, &Request::Batch(requests.clone()))
-    {
+    let checks = after.check_count();
+    let make = |after: &mut Layout, requests: &[Request]| {
+        after.clone_from(now);
+        let batch = (!requests.is_empty()).then(|| Request::Batch(requests.into()));
+        batch.iter().try_for_each(|it| after.author(Trial::writer(), time_us, it).map(drop))
+    };
+    let mut outcome = make(&mut after, &requests);
+    // A relation that is only to lose its constraint has gone with that.
+    if outcome.is_ok() && now.has_relations() && after.check_count() < checks {
+        requests.insert(0, Request::Verbatim);
+        outcome = make(&mut after, &requests);
+    }
+    if let Err(refusal) = outcome {
         questions.push(Question::new(Doubt::Misfit, format!("it cannot be done as one edit: {refusal}")));
     }
     let (deeds, untied, tied) = (deeds(now, &after), ties_only_in(now, &after), ties_only_in(&after, now));

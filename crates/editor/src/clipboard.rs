@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use loft_authoring::{enforcer_of, relating, wanted_by};
 use loft_layout::{
-    AsTyped, AttributeView, CheckView, ConstraintView, Field, Layout, Reading, Request, ShapeView, Value,
-    attribute_name, attributes_in, rename_shapes, shift_equation, split_attribute,
+    AsTyped, AttributeView, CheckView, ConstraintView, Field, Layout, Reading, RelationKey, Request,
+    ShapeView, Value, attribute_name, attributes_in, rename_shapes, shift_equation, split_attribute,
 };
+use loft_piping::relations::bounds::is_met_by_ties;
 use loft_piping::{AGAINST, FACING, MOUNTS, ShapePiping};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -63,7 +64,7 @@ pub(crate) fn is_attachment(constraint: &ConstraintView, output: AttributeView) 
 
 /// What makes a check again. A bound is stated afresh, so that the copy gets a formula of its own.
 fn restating(check: &CheckView) -> Request {
-    let is_bound = enforcer_of(check).is_some_and(|it| wanted_by(&it).is_some());
+    let is_bound = enforcer_of(check).is_some_and(|it| wanted_by(&it).is_some()) || is_met_by_ties(check);
     check.kept().filter(|_| is_bound).map_or_else(|| check.request(), |it| relating(&it, &check.name()))
 }
 
@@ -308,6 +309,11 @@ impl Editor {
             | Request::Check { rule: text, .. } = request
             {
                 *text = shifted(text, shift, &changes, places, &copied);
+                // The copy of a relation is another relation.
+                if let Some(key) = RelationKey::in_text(text) {
+                    *text =
+                        RelationKey::replaced_in(text, Some(RelationKey::drawn_from(&(key, names.first()))));
+                }
             }
         }
         Duplicate { requests, names, left_out }

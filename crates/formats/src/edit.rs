@@ -277,6 +277,7 @@ pub fn edit_json(request: &Request) -> String {
         Request::Verbatim => op("verbatim"),
         Request::Loosen => op("loosen"),
         Request::KeepCuts => op("keep_cuts"),
+        Request::Repair { .. } => op("repair"),
         Request::RecordOrder { .. } => op("record_order"),
         Request::LeaveOff(reading) => op("leave_off").field("what", reading.as_str()),
         Request::TurnOn(reading) => op("turn_on").field("what", reading.as_str()),

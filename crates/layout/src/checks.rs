@@ -17,7 +17,7 @@ use smallvec::SmallVec;
 use crate::equation::{Kept, Outcome, Rule};
 use crate::forms::SHAPE_BYTES;
 use crate::registry::Registry;
-use crate::{Id, Layout, Refusal, Template};
+use crate::{Id, Layout, Refusal, RelationKey, Template};
 
 /// A template and its rule, which many checks share.
 pub struct Compiled {
@@ -26,6 +26,7 @@ pub struct Compiled {
     pub(crate) rule: Rule,
     /// Whether it [keeps a relation](Kept).
     pub(crate) keeps: bool,
+    relation_key: Option<RelationKey>,
 }
 
 #[derive(Clone)]
@@ -61,6 +62,8 @@ pub(crate) struct Checks {
     rules_bytes: usize,
     /// How many keep relations.
     keeping: usize,
+    /// Those of them that have keys.
+    keyed: BTreeSet<(RelationKey, u32)>,
 }
 
 impl Checks {
@@ -112,6 +115,10 @@ impl Checks {
         found
     }
 
+    pub fn of_relation(&self, key: RelationKey) -> impl Iterator<Item = u32> {
+        self.keyed.range((key, 0)..=(key, u32::MAX)).map(|it| it.1)
+    }
+
     /// The checks whose first shape is in some slots.
     pub fn first_in(&self, shapes: Range<u32>) -> impl Iterator<Item = u32> {
         let naming = self.naming.range((shapes.start, 0)..(shapes.end, 0));
@@ -122,8 +129,9 @@ impl Checks {
         match self.rules.get(template) {
             Some((compiled, _)) => Ok(compiled.clone()),
             None => {
-                let (rule, keeps) = (Rule::compile(template)?, Kept::of(&template.text).is_some());
-                Ok(Arc::new(Compiled { template: template.clone(), rule, keeps }))
+                let (rule, kept) = (Rule::compile(template)?, Kept::of(&template.text));
+                let (keeps, relation_key) = (kept.is_some(), kept.and_then(|it| it.key));
+                Ok(Arc::new(Compiled { template: template.clone(), rule, keeps, relation_key }))
             }
         }
     }
@@ -138,6 +146,7 @@ impl Checks {
         }
         self.keeping += usize::from(check.compiled.keeps);
         let slot = self.slab.insert(check);
+        self.keyed.extend(self.slab[slot].compiled.relation_key.map(|key| (key, slot)));
         self.naming.extend(self.slab[slot].shapes.iter().map(|&shape| (shape, slot)));
         self.registry.insert_identity(slot, |slot| self.slab[slot].id);
         self.registry.insert_name(slot, name);
@@ -149,6 +158,9 @@ impl Checks {
             self.naming.remove(&(shape, check));
         }
         self.keeping -= usize::from(compiled.keeps);
+        if let Some(key) = compiled.relation_key {
+            self.keyed.remove(&(key, check));
+        }
         let (_, uses) = self.rules.get_mut(&compiled.template).expect("a template in use");
         *uses -= 1;
         if *uses == 0 {

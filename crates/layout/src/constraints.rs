@@ -142,6 +142,9 @@ impl Layout {
         if self.forms.form(self.solver.equation(con).0).is_gear() {
             self.gears.insert(self.solver.priority(con), con);
         }
+        if let Some(key) = self.relation_key(con) {
+            self.enforcers.insert((key, con.0));
+        }
     }
 
     /// Chooses the active ones, when the only constraints are those stored by [`loft_solver::Solver::store_constraint`].
@@ -180,6 +183,9 @@ impl Layout {
         self.constraints.remove(con.0, id);
         if self.forms.form(relation).is_gear() {
             self.gears.remove(&id);
+        }
+        if let Some(key) = self.relation_key(con) {
+            self.enforcers.remove(&(key, con.0));
         }
         self.solver.remove_constraint(con);
         self.forms.release(&mut self.solver, relation);

@@ -7,7 +7,7 @@ use loft_solver::{RelationId, Solver};
 use rustc_hash::FxHashMap;
 
 use crate::equation::{Form, compile};
-use crate::{Refusal, Template};
+use crate::{Refusal, RelationKey, Template};
 
 /// About what it takes to store that an equation names a shape.
 pub(crate) const SHAPE_BYTES: usize = 2;
@@ -16,6 +16,7 @@ pub(crate) const SHAPE_BYTES: usize = 2;
 struct Entry {
     template: Arc<Template>,
     form: Form,
+    relation_key: Option<RelationKey>,
     uses: usize,
 }
 
@@ -40,7 +41,8 @@ impl Forms {
         self.size_bytes += template.size_bytes() + form.shapes * SHAPE_BYTES;
         self.by_template.insert(template.clone(), relation);
         self.entries.resize(self.entries.len().max(relation.0 as usize + 1), None);
-        self.entries[relation.0 as usize] = Some(Entry { template, form, uses: 1 });
+        let relation_key = RelationKey::in_text(&template.text);
+        self.entries[relation.0 as usize] = Some(Entry { template, form, relation_key, uses: 1 });
         Ok(relation)
     }
 
@@ -74,6 +76,11 @@ impl Forms {
     #[inline]
     fn entry(&self, relation: RelationId) -> &Entry {
         self.entries[relation.0 as usize].as_ref().expect("a template in use")
+    }
+
+    #[inline]
+    pub fn relation_key(&self, relation: RelationId) -> Option<RelationKey> {
+        self.entry(relation).relation_key
     }
 
     pub fn template(&self, relation: RelationId) -> &Arc<Template> {

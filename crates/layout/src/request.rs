@@ -72,6 +72,9 @@ pub enum Request {
     LeaveOff(crate::Reading),
     /// Gives the first freeze that lacks its [cuts](crate::Cuts) those that it has now. It needs level 9.
     KeepCuts,
+    /// Has the constraints agree with the relations again, where edits that had not seen each other have left the check or the
+    /// constraint with this identity astray. It is refused if they agree.
+    Repair { subject: Id },
 }
 
 /// A shape's [recorded ranks](crate::raw::RECORDED_RANKS), in that order.

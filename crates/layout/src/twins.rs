@@ -62,6 +62,7 @@ impl Request {
                     | Self::Thaw { .. }
                     | Self::Mend { .. }
                     | Self::Loosen
+                    | Self::Repair { .. }
                     | Self::Post { .. }
             ),
         }

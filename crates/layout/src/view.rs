@@ -3,6 +3,7 @@
 mod check;
 mod inspect;
 mod length;
+mod relation;
 mod restate;
 mod trace;
 

@@ -301,6 +301,7 @@ pub async fn serve(
         tokio::spawn(crate::size::measure(node.clone()));
         tokio::spawn(crate::open_ends::declare(node.clone()));
         tokio::spawn(crate::sweeping::sweep(node.clone()));
+        tokio::spawn(crate::sweeping::repair_relations(node.clone()));
         tokio::spawn(crate::sweeping::record_order(node.clone()));
         tokio::spawn(crate::checkups::watch(node.clone()));
         tokio::spawn(crate::split::watch(node.clone()));

@@ -1,4 +1,4 @@
-//! The arbiter's server clears up after large imports, and records the order along piping that has none.
+//! The arbiter's server clears up after large imports, repairs relations, and records the order along piping that has none.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,6 +21,18 @@ pub async fn sweep(node: Arc<Node>) {
             crate::live::of(&node).sweep(&mut sweeper, node.gate.guarded().is_archived).await
         {
             tracing::debug!("clearing up after an import must wait: {problem:?}");
+        }
+    }
+}
+
+/// It needs no other site, so it does not wait behind an import that has stopped.
+pub async fn repair_relations(node: Arc<Node>) {
+    loop {
+        tokio::time::sleep(Duration::from_micros(LOOK_INTERVAL_US)).await;
+        let is_due = inspect(&node, |server| server.is_arbiter()).await == Some(true)
+            && !node.gate.guarded().is_archived;
+        if is_due && let Err(problem) = crate::live::of(&node).repair_relations().await {
+            tracing::debug!("repairing relations must wait: {problem:?}");
         }
     }
 }

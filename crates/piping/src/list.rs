@@ -3,7 +3,7 @@
 use loft_layout::{Crew, Field, ShapeView};
 use loft_solver::Con;
 
-use crate::relations::bounds::{formulas_of, is_outdated};
+use crate::relations::bounds::{formulas_of, has_a_stray_limit};
 use crate::spec::ROW_KIND;
 use crate::{CheckPiping, LayoutPiping, Nearby, Plant, Problem, ProblemKind};
 
@@ -128,14 +128,18 @@ impl Plant<'_> {
 
     fn bound_problems(self, shape: u32) -> impl Iterator<Item = Problem> {
         let formulas = self.layout.shape_at(shape).into_iter().flat_map(formulas_of);
-        formulas.filter(is_outdated).map(move |formula| {
+        let formulas = formulas.filter(has_a_stray_limit);
+        let formulas = formulas.map(|it| (it, "pushed by a bound that has been removed or untied"));
+        let strays = self.layout.shape_at(shape).into_iter().flat_map(|it| it.stray_constraints());
+        let strays = strays.map(|it| (it, "tied by a relation that has been removed"));
+        formulas.chain(strays).map(move |(constraint, how)| {
             let name = self.raw().shape_name(shape);
             Problem {
                 kind: ProblemKind::Bound,
-                subject: formula.name().into(),
-                id: formula.id(),
+                subject: constraint.name().into(),
+                id: constraint.id(),
                 by: None,
-                message: format!("{name} is still pushed by a bound that a colleague has removed or untied"),
+                message: format!("{name} is still {how}"),
                 shapes: vec![name.into()],
                 gap: None,
                 remedy: None,

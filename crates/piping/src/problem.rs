@@ -3,6 +3,8 @@
 use loft_layout::raw::Outcome;
 use loft_layout::{CheckView, Id, format_mm};
 
+use crate::relations::is_only_rounded;
+
 /// What is wrong.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ProblemKind {
@@ -168,9 +170,13 @@ pub trait CheckPiping {
 impl CheckPiping for CheckView<'_> {
     fn problem(&self) -> Option<Problem> {
         let outcome = Some(self.outcome()).filter(|&it| it != Outcome::Holds)?;
-        let (rule, slack) = (self.wording(), self.kept().map_or(0, |it| it.slack));
+        let (rule, kept, layout) = (self.wording(), self.kept(), self.shapes().next()?.layout());
+        let slack = kept.as_ref().map_or(0, |it| it.slack);
         let (by, how) = match outcome {
             Outcome::Holds => return None,
+            Outcome::Misses(by) if kept.is_some_and(|it| is_only_rounded(layout, &it, by + slack)) => {
+                return None;
+            }
             Outcome::Misses(by) => (Some(by + slack), format!("is out by {} mm", format_mm(by + slack))),
             Outcome::TextsDiffer => (None, "does not hold".into()),
             Outcome::Fails => (None, "cannot be worked out".into()),

@@ -49,7 +49,9 @@ impl OpenEntry {
 
     /// Whether a reader of this solved layout is to be shown it.
     pub fn shows(&self, layout: &Layout) -> bool {
-        !self.entry.is_moot(layout) && !crate::mended::is_mended(&self.entry, layout)
+        !self.entry.is_moot(layout)
+            && !crate::mended::is_mended(&self.entry, layout)
+            && !crate::formulas::is_made_up_for(&self.entry, layout)
     }
 }
 

@@ -10,6 +10,7 @@
 mod changes;
 mod entries;
 mod forecast;
+mod formulas;
 mod graves;
 mod inbox;
 mod mended;

@@ -35,7 +35,7 @@ impl Draft<'_> {
         let unknown = || Refusal::new(Reason::Unknown, format!("there is no check {name:.80}"));
         let check = self.layout.raw().check_named(name).ok_or_else(unknown)?;
         if self.minds_relations() {
-            self.untidy.note_unchecking(self.layout, check);
+            self.untidy.note_unchecking(self.layout, check, true);
         }
         self.push(Op::Uncheck { check: Ref::new(self.layout.raw().check_id(check), self.context.edit) })
     }

@@ -56,6 +56,9 @@ impl Draft<'_> {
             match named {
                 Some(con) if !layout.raw().solver().is_active(con) => {
                     self.spelled.iter_mut().for_each(|all| all.push(request.clone()));
+                    if self.minds_relations() {
+                        self.untidy.note_naming(layout, con);
+                    }
                     waiting.push(con);
                 }
                 _ => rest.push((index, request)),
@@ -90,7 +93,12 @@ impl Draft<'_> {
             return self.imply(&Request::Uncheck { check: name.into() });
         }
         self.note_spelled(|| Request::Remove { constraint: name.into() });
-        self.remove(con.ok_or_else(unknown)?)
+        let con = con.ok_or_else(unknown)?;
+        if self.minds_relations() {
+            self.solve();
+            self.untidy.note_naming(self.layout, con);
+        }
+        self.remove(con)
     }
 
     pub(super) fn remove(&mut self, con: Con) -> Result<(), Refusal> {
@@ -123,8 +131,7 @@ impl Draft<'_> {
         self.solve();
         shapes.iter().for_each(|&shape| self.expose_shape(shape));
         for &shape in if self.minds_relations() { shapes } else { &[] } {
-            let checks = self.layout.raw().checks_on(shape);
-            checks.into_iter().for_each(|check| self.untidy.note_unchecking(self.layout, check));
+            self.untidy.note_deletion(self.layout, shape, |it| self.doomed.shapes.contains(&it));
         }
         let (raw, mut seen) =
             (self.layout.raw(), FxHashSet::with_capacity_and_hasher(2 * shapes.len(), Default::default()));

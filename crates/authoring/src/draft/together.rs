@@ -4,7 +4,7 @@
 //! nothing, and can meet no gear or freeze. If the edit is then refused, it is drafted again one by one, to say why.
 
 use loft_layout::raw::{FETCHED_OPS, Statement};
-use loft_layout::{AsTyped, Op, Reading, Refusal, Request, Tuning};
+use loft_layout::{AsTyped, Op, Reading, Refusal, RelationKey, Request, Tuning};
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
@@ -59,7 +59,8 @@ impl Draft<'_> {
     fn bind_untied(&mut self, request: &Request) -> Option<Op> {
         let Request::Define { constraint: name, eq, adjust, computes } = request else { return None };
         let is_free = !self.layout.claims(name)[1] && self.layout.raw().constraint_named(name).is_none();
-        (is_free && check_name("", name).is_ok() && AsTyped::inequality(eq).is_none()).then_some(())?;
+        let is_ordinary = AsTyped::inequality(eq).is_none() && RelationKey::in_text(eq).is_none();
+        (is_free && check_name("", name).is_ok() && is_ordinary).then_some(())?;
         let statement = &Statement::new(eq).ok().filter(|it| self.layout.with_lengths(it).is_none())?;
         let named = self.shapes_in(statement).ok()?;
         let is_own = |slot: &u32| self.layout.raw().shape_id(*slot).with_part(0) == self.context.edit;

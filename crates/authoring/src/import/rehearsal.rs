@@ -8,8 +8,9 @@ use loft_layout::{
 use rustc_hash::FxHashSet;
 
 use super::Delivery;
+use crate::draft::commit_load;
+use crate::has_unrecorded_order;
 use crate::share::THING_WEIGHT;
-use crate::{Authoring, has_unrecorded_order};
 
 /// The [weight](crate::weight_of) of a load. A copy merges one in about 5 ms.
 pub const LOAD_WEIGHT: usize = 16_000;
@@ -58,7 +59,8 @@ impl Rehearsal {
         let crew = Crew::for_items(last.as_ref().map_or(0, |(edit, _)| THING_WEIGHT * edit.ops.len()));
         let in_use = Reading::ALL.map(|it| layout.passes_over(it));
         // Its ops are sent as they are, at any level, and nobody else can write to its shapes.
-        let author = || layout.authoring_with_fixed_types(|layout| layout.author(self.writer, 0, &request));
+        let author =
+            || layout.authoring_with_fixed_types(|layout| commit_load(layout, self.writer, &request));
         let (packed, authored) = crew.both(|| last.map(packed), author);
         self.loads.extend(packed);
         let authored = authored?;

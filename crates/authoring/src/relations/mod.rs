@@ -1,16 +1,19 @@
 //! Relations that are enforced in another form than they were typed in. All of it is their author's work: what is sent is
 //! ordinary definitions, checks and writes.
 //!
-//! - An equation that only looks like a loop is [restated](forms), and a [check](loft_layout::Kept) keeps what was typed.
-//! - An inequality is such a check too. All those on one [body](links::body_of) are enforced by one [formula](bounds).
+//! - A relation is a [check](loft_layout::Kept), which has what was typed and a [key](loft_layout::RelationKey).
+//! - An equation that only looks like a loop is [restated](forms), by a constraint that names that key.
+//! - All the inequalities on one [body](links::body_of) are enforced by one [formula](bounds), which is a function of them.
 //! - A write to what either computes goes through to a [lever](levers).
+//! - Where edits that had not seen each other leave the constraints at odds with the relations, a server [repairs] them.
 
 pub(crate) mod forms;
 pub(crate) mod levers;
+pub(crate) mod repairs;
 
 use loft_layout::{AsTyped, CheckView, Kept, Layout, Request, Sense, attribute_name, attributes_in};
 pub use loft_piping::relations::{bounds, bounds_of, enforcer_of, keeper_of};
-pub(crate) use loft_piping::relations::{links, straightened, sum, with_lengths};
+pub(crate) use loft_piping::relations::{constraints_for, lengths, links, sum};
 
 use self::levers::Levers;
 
@@ -27,9 +30,13 @@ pub fn may_imply_more(layout: &Layout, request: &Request) -> bool {
     fn implies<'a>(layout: &'a Layout, levers: &mut Levers<'a>, request: &Request) -> bool {
         let keeps = |check: CheckView| check.kept().is_some();
         let mut is_related = |shape: &str| {
-            layout
-                .shape(shape)
-                .is_some_and(|it| it.checks().any(keeps) || it.attributes().any(|it| levers.goes_through(it)))
+            layout.shape(shape).is_some_and(|it| {
+                it.checks().any(keeps)
+                    || it
+                        .constraints()
+                        .any(|it| it.relation_key().is_some() || bounds::wanted_by(&it).is_some())
+                    || it.attributes().any(|it| levers.goes_through(it))
+            })
         };
         match request {
             Request::Batch(items) if items.first() == Some(&Request::Verbatim) => false,

@@ -59,7 +59,7 @@ pub struct Described {
 pub fn describe(constraint: &ConstraintView) -> Described {
     let nearest = || {
         let margin = |(check, kept): &(CheckView, Kept)| {
-            check.shapes().next().and_then(|it| margin_of(it.layout(), &kept.typed)).unwrap_or(i64::MAX).abs()
+            check.shapes().next().and_then(|it| margin_of(it.layout(), kept)).unwrap_or(i64::MAX).abs()
         };
         bounds_of(constraint).into_iter().min_by_key(margin)
     };

@@ -13,7 +13,7 @@
 
 use std::cell::RefCell;
 
-use loft_authoring::{Fit, Refitter};
+use loft_authoring::{Fit, Refitter, keeper_of};
 use loft_layout::{
     Attr, AttributeView, Handle, Id, Layout, Overheard, Piece, Request, ShapeView, Value, Writer, WrittenBy,
     attribute_name, shown_values, takes_back,
@@ -266,7 +266,7 @@ impl<'a> Planner<'a> {
             (FxHashMap::from_iter(removed.chain(unchecked)), FxHashSet::default());
         let made = step.defined.iter().map(|it| (false, it)).chain(step.checked.iter().map(|it| (true, it)));
         // The newest go first, since an id passes to a newer one that was given it too.
-        let mut removals = Vec::new();
+        let (mut removals, mut unopposed) = (Vec::new(), Vec::new());
         for (is_check, (id, piece)) in made {
             let replaced = by_id.get(&(is_check, id_of(piece))).copied();
             all_replaced.extend(replaced);
@@ -280,6 +280,7 @@ impl<'a> Planner<'a> {
                     self.unreplaced.extend(replaced);
                     self.fitter.drop(id);
                     removals.push((id, removal));
+                    unopposed.extend(replaced.is_none().then_some(id));
                 }
                 Some((_, (name, ..))) => self.leave(&name, Deed::Changed),
                 None if self.has_successor(piece) => self.leave(id_of(piece), Deed::Changed),
@@ -288,6 +289,11 @@ impl<'a> Planner<'a> {
             }
         }
         removals.sort_by_key(|&(id, _)| std::cmp::Reverse(id));
+        // Removing the constraint of a relation that the step did not make would otherwise remove that.
+        let keepers = unopposed.into_iter().filter_map(|id| keeper_of(&self.layout.constraint_with(id)?));
+        if { keepers }.any(|(check, _)| removals.iter().all(|it| it.0 != check.id())) {
+            self.reversal.requests.push(Request::Verbatim);
+        }
         self.reversal.requests.extend(removals.into_iter().map(|(_, removal)| removal));
         all_replaced
     }

@@ -176,6 +176,7 @@ impl Step {
                 | Request::Restate { .. }
                 | Request::Place { .. }
                 | Request::Batch(_)
+                | Request::Repair { .. }
                 | Request::Import(_) => {
                     unreachable!("the editor makes flat batches of sets")
                 }

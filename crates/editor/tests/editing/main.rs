@@ -26,6 +26,7 @@ mod piping;
 mod problems;
 mod relating_together;
 mod relations;
+mod relations_last;
 mod replacing;
 mod restoring;
 mod rows;

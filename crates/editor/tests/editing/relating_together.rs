@@ -13,7 +13,7 @@ use crate::desk::{Desk, seeds};
 use crate::history::assert_same;
 use crate::yard::Yard;
 
-const PLACES: [(i64, i64); 6] = [(0, 0), (300, 90), (700, 200), (1000, 330), (1600, 400), (2100, 520)];
+pub const PLACES: [(i64, i64); 6] = [(0, 0), (300, 90), (700, 200), (1000, 330), (1600, 400), (2100, 520)];
 
 fn names(desk: &Desk) -> Vec<String> {
     desk.host.layout.shapes().map(|it| it.name().into()).collect()
@@ -41,7 +41,7 @@ fn random_relation(desk: &Desk, random: &mut ChaCha8Rng) -> Option<String> {
 }
 
 /// How far a linear relation is out, in millimetres, by floats and apart from any check.
-fn miss(layout: &Layout, relation: &str) -> f64 {
+pub fn miss(layout: &Layout, relation: &str) -> f64 {
     let float = |(over, under): (i128, i128)| over as f64 / under as f64;
     let (terms, constant) = linear_terms(relation).unwrap();
     let terms =
@@ -58,7 +58,7 @@ fn miss(layout: &Layout, relation: &str) -> f64 {
 }
 
 /// Each relation that has a check, with whether it is enforced and whether it is listed. One that is not listed must hold.
-fn relations(layout: &Layout, seed: u64) -> BTreeMap<String, [bool; 2]> {
+pub fn relations(layout: &Layout, seed: u64) -> BTreeMap<String, [bool; 2]> {
     let kept = layout.checks().filter_map(|check| Some((check, check.kept()?.typed.to_string())));
     let judge = |(check, typed): (loft_layout::CheckView, String)| {
         let (is_listed, miss) = (check.problem().is_some(), miss(layout, &typed));
@@ -86,7 +86,7 @@ fn assert_survives_a_file(layout: &Layout, seed: u64) {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Deed {
+pub enum Deed {
     Relate,
     Move,
     Paste,
@@ -98,7 +98,7 @@ enum Deed {
 }
 
 /// Returns the relation that it has typed, if that was taken.
-fn act(desk: &mut Desk, deed: Deed, random: &mut ChaCha8Rng) -> Option<String> {
+pub fn act(desk: &mut Desk, deed: Deed, random: &mut ChaCha8Rng) -> Option<String> {
     let count = if random.random_bool(0.5) { 1 } else { random.random_range(2..9) };
     let chosen = some(desk, random, if matches!(deed, Deed::Delete | Deed::Freeze) { 1 } else { count });
     desk.select(&Vec::from_iter(chosen.iter().map(String::as_str)));
@@ -182,7 +182,7 @@ fn alone_every_gesture_keeps_the_relations_and_is_undone_exactly() {
                 }
             }
             desk.judge();
-            assert_eq!(loft_authoring::renewing_bounds(&desk.host.layout), None, "{context}");
+            assert_eq!(loft_authoring::repairs_for(&desk.host.layout), [], "{context}");
         }
         assert_survives_a_file(&desk.host.layout, seed);
     }
@@ -228,8 +228,8 @@ fn together_each_relation_holds_or_is_listed_on_every_copy_and_after_settlement(
             assert!(settled.contains_key(relation) || is_plain(), "seed {seed}: {relation} has gone");
         }
         settled.values().for_each(|it| *(if it[1] { &mut listed } else { &mut held }) += 1);
-        assert_survives_a_file(&yard.live, seed);
         renewed += yard.sweep();
+        assert_survives_a_file(&yard.live, seed);
         relations(&yard.live, seed);
         let is_left = yard.live.problems().iter().any(|it| it.kind == ProblemKind::Bound);
         assert!(!is_left || yard.live.freezes().next().is_some(), "seed {seed}");

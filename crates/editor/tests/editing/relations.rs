@@ -236,7 +236,7 @@ fn a_formula_that_was_typed_needs_no_bound() {
     desk.edit(json!({"op": "set", "values": {"B.wanted_x": 300}}));
     desk.edit(json!({"op": "define", "constraint": "own", "eq": "B.x := max(B.wanted_x, A.x + 150)"}));
     let layout = &desk.host.layout;
-    assert_eq!((layout.problems(), loft_authoring::renewing_bounds(layout)), (Vec::new(), None));
+    assert_eq!((layout.problems(), loft_authoring::repairs_for(layout)), (Vec::new(), Vec::new()));
 }
 
 #[test]

@@ -90,10 +90,10 @@ impl Yard {
         });
     }
 
-    /// Does for bounds what the arbiter's server does every few seconds, and says how many edits that took.
+    /// Does for relations what the arbiter's server does every few seconds, and says how many edits that took.
     pub fn sweep(&mut self) -> usize {
         let mut count = 0;
-        while let Some(request) = loft_authoring::renewing_bounds(&self.live) {
+        while let Some(request) = loft_authoring::repairs_for(&self.live).pop() {
             let edit = self.live.rehearse(Writer::from_random(77), self.now_us + 1, &request).unwrap().edit;
             self.cut(vec![edit]);
             count += 1;

@@ -1,10 +1,14 @@
 //! A relation as its author typed it, and the check that keeps it beside the constraint which enforces it.
 //!
-//! The check is an ordinary one. Its rule ends with its **marks**, times 0: attributes that say which constraint it goes with.
-//! So the two stay a pair through anything that renames ids, turns shapes or writes a file.
+//! The check is an ordinary one, and is the relation: it has what was typed, names the shapes that this was typed with, and is
+//! never replaced when the relation is enforced in another way. Its rule ends with its **marks** and its
+//! [key](RelationKey), each times 0.
+
+use std::borrow::Cow;
 
 use loft_solver::{Fraction, format_mm};
 
+use super::RelationKey;
 use super::lexer::{Kind, Token, sign_in, tokens};
 use super::linear::Sum;
 use super::normal::read;
@@ -27,8 +31,8 @@ pub enum Sense {
 /// use loft_layout::AsTyped;
 ///
 /// let typed = AsTyped::parse("C.x - B.x = B.x - A.x").unwrap();
-/// let rule = typed.rule(1, &["C.x".into(), "A.x".into()]);
-/// assert_eq!(rule, "abs((C.x - B.x) - (B.x - A.x)) <= 0.001 + 0 * (C.x + A.x)");
+/// let rule = typed.rule(1, &[], None);
+/// assert_eq!(rule, "abs((C.x - B.x) - (B.x - A.x)) <= 0.001 + 0 * (0)");
 /// assert_eq!(loft_layout::Kept::of(&rule).unwrap().typed, typed);
 /// ```
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -46,8 +50,11 @@ pub struct Kept {
     pub typed: AsTyped,
     /// By how many micrometres roundings may put it out.
     pub slack: i64,
-    /// For an equation, all that its constraint names, if it has one. For an inequality, what it pushes.
+    /// For an inequality, what it pushes, and then the end and the start of each pipe whose length it takes along one axis.
+    /// For an equation that has no key, all that its constraint names.
     pub marks: Vec<Mention>,
+    /// Its identity. Those from before level 9 have none, nor do those between texts, which no constraint enforces.
+    pub key: Option<RelationKey>,
 }
 
 /// The left side of a linear equation less its right, as weighted attributes in order of appearance, and a constant.
@@ -96,14 +103,15 @@ impl AsTyped {
     }
 
     /// The rule of its check, if it is between numbers.
-    pub fn rule(&self, slack: i64, marks: &[String]) -> String {
+    pub fn rule(&self, slack: i64, marks: &[String], key: Option<RelationKey>) -> String {
         let marks = if marks.is_empty() { "0".into() } else { marks.join(" + ") };
         let difference = format!("({}) - ({})", self.left, self.right);
-        match self.sense {
+        let rule = match self.sense {
             Sense::Equal => format!("abs({difference}) <= {} + 0 * ({marks})", format_mm(slack)),
             Sense::AtMost => format!("{difference} <= {} + 0 * ({marks})", format_mm(slack)),
             Sense::AtLeast => format!("{difference} >= {} + 0 * ({marks})", format_mm(-slack)),
-        }
+        };
+        key.map(|it| it.added_to(&rule)).unwrap_or(rule)
     }
 
     /// The rule of its check, if it is between texts.
@@ -124,8 +132,10 @@ impl Kept {
     /// `None` unless it is the rule of such a check. A turn may have changed any of its signs.
     pub fn of(rule: &str) -> Option<Self> {
         if let Some(eq) = rule.strip_suffix(TEXTS_END) {
-            return Some(Self { typed: AsTyped::parse(eq)?, slack: 0, marks: Vec::new() });
+            return Some(Self { typed: AsTyped::parse(eq)?, slack: 0, marks: Vec::new(), key: None });
         }
+        let key = RelationKey::in_text(rule);
+        let rule = &key.map_or(rule.into(), |_| Cow::from(RelationKey::replaced_in(rule, None)));
         let tokens = tokens(rule.contains(" 0 * (").then_some(rule)?).ok()?;
         let (left, sense, right) = sides(&tokens)?;
         let is_sign = |token: &Token| token.is_symbol(&["+", "-"]);
@@ -164,6 +174,7 @@ impl Kept {
             typed: AsTyped { left, sense, right },
             slack: slack.to_micrometres()?,
             marks: marks.collect(),
+            key,
         })
     }
 }

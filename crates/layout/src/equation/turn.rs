@@ -39,12 +39,12 @@ fn split<'t, 'a>(
     pieces
 }
 
-fn between<'t, 'a>(tokens: &'t [Token<'a>], symbols: &[&str]) -> Vec<&'t [Token<'a>]> {
+pub(super) fn between<'t, 'a>(tokens: &'t [Token<'a>], symbols: &[&str]) -> Vec<&'t [Token<'a>]> {
     split(tokens, |at| tokens[at].is_symbol(symbols)).into_iter().map(|(_, piece)| piece).collect()
 }
 
 /// The terms of a sum, each with its sign if it has one.
-fn terms<'t, 'a>(sum: &'t [Token<'a>]) -> Vec<(Option<&'t Token<'a>>, &'t [Token<'a>])> {
+pub(super) fn terms<'t, 'a>(sum: &'t [Token<'a>]) -> Vec<(Option<&'t Token<'a>>, &'t [Token<'a>])> {
     let is_after_operator = |at: usize| at > 0 && matches!(sum[at - 1].kind, Kind::Symbol(it) if it != ")");
     split(sum, |at| sum[at].is_symbol(&["+", "-"]) && !is_after_operator(at))
 }

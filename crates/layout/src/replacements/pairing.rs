@@ -2,7 +2,7 @@
 //!
 //! A definition replaces the constraint whose id it takes. Failing that, it replaces one with its follower, or one that
 //! adjusts just the same attributes. A check is replaced by one that takes its id, or else by a definition that names all
-//! that it reads, as a slope does.
+//! that it reads, as a slope does. A relation's check is not, since it outlasts any constraint.
 //!
 //! Whoever removes a pending constraint means its **forerunners**, which that had replaced, to stay away too. A ruling may
 //! be bringing them back meanwhile, so the edit removes them again.
@@ -17,7 +17,7 @@ use crate::checks::CheckRecord;
 use crate::edit::{op_priority, start_of};
 use crate::records::ConstraintRecord;
 use crate::registry::derived;
-use crate::{Edit, Field, Id, Layout, MAX_NEW_OPS, Op, Priority, Ref};
+use crate::{Edit, Field, Id, Layout, MAX_NEW_OPS, Op, Priority, Ref, Template, limits_in};
 
 /// Of a longer row of pending replacements, a removal names the first constraint and the latest ones.
 const MOST_FORERUNNERS: usize = 32;
@@ -148,6 +148,14 @@ impl Layout {
             old.iter()
                 .map(|(_, it)| ids_of(&it.name, it.id).iter().find_map(|id| Some(new.remove(&**id)?.0))),
         );
+        // The formula for some bounds is nobody's choice, so it stands in for no constraint that somebody chose to remove.
+        let is_formula = |template: &Template| limits_in(&template.text).is_some();
+        let formulas = std::cell::LazyCell::new(|| {
+            let is_one = |con| is_formula(self.forms.template(self.solver.equation(con).0));
+            BTreeSet::from_iter(
+                new.values().filter(|it| self.solver.adjustable(it.1) == 1 && is_one(it.1)).map(|it| it.0),
+            )
+        });
         let by_role = std::cell::LazyCell::new(|| {
             FxHashMap::from_iter(
                 new.values().flat_map(|&(at, con)| self.roles_of(con).map(|role| (role, at))),
@@ -157,7 +165,10 @@ impl Layout {
             let form = self.forms.compiled(&record.template)?;
             let terms = form.terms.iter().take(form.relation.adjustable());
             let roles = roles(terms.map(|(slot, field)| (record.shapes[*slot], field.clone())));
-            roles.iter().find_map(|role| by_role.get(role).copied())
+            roles
+                .iter()
+                .find_map(|role| by_role.get(role).copied())
+                .filter(|it| !formulas.contains(it) || is_formula(&record.template))
         };
         let removal = |((index, record), namesake): ((usize, &ConstraintRecord), Option<usize>)| {
             (index, record.into(), namesake.or_else(|| (!new.is_empty()).then(|| successor(record))?))
@@ -193,6 +204,7 @@ impl Layout {
             |record: &CheckRecord| match ids_of(&record.name, record.id).iter().find_map(|id| new.get(&**id))
             {
                 Some(namesake) => premised.get(namesake).copied(),
+                None if record.compiled.keeps => None,
                 None => definition(record),
             };
         old.into_iter().map(|(index, record)| (index, record.into(), successor(record))).collect()

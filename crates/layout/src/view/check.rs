@@ -92,10 +92,10 @@ impl Layout {
             .map(|check| CheckView { layout: self, check })
     }
 
-    /// Whether any check [keeps a relation](CheckView::kept).
+    /// Whether any check [keeps a relation](CheckView::kept), or any constraint names one.
     #[inline]
     pub fn has_relations(&self) -> bool {
-        self.checks.keep_relations()
+        self.checks.keep_relations() || !self.enforcers.is_empty()
     }
 
     /// How many checks there are.

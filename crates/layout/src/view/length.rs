@@ -1,7 +1,7 @@
 //! A pipe's length. It is no attribute: an author spells `P.length` out, so every copy sees an ordinary formula.
 
 use crate::raw::Statement;
-use crate::{Layout, Reading, ShapeView, attribute_name};
+use crate::{Layout, Reading, ShapeView, attribute_name, replacing_lengths};
 
 /// The name by which formulas and the inspector know a pipe's length.
 pub const LENGTH: &str = "length";
@@ -41,6 +41,8 @@ pub fn as_typed<'a>(text: String, shapes: impl Iterator<Item = ShapeView<'a>>) -
     if !text.contains("hypot(") {
         return text;
     }
-    let formulas = shapes.filter_map(|it| Some((it.length_formula()?, attribute_name(&it.name(), LENGTH))));
-    formulas.fold(text, |text, (formula, name)| text.replace(&formula, &name))
+    let pipes = Vec::from_iter(shapes.filter_map(|it| Some((it.name(), it.measured_between()?.len() == 3))));
+    replacing_lengths(&text, |pipe, is_in_space| {
+        pipes.contains(&(pipe.into(), is_in_space)).then(|| attribute_name(pipe, LENGTH))
+    })
 }

@@ -3,21 +3,20 @@
 //! `U.x >= F.right + 600` is enforced by `U.x := max(U.wanted_x + 0, F.x + F.w + 600)`. That locks the body of `U.x`, its
 //! **anchor**, so all the bounds on a body share one formula. It is a function of their checks and of the body's ties.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use loft_layout::{
-    AsTyped, AttributeView, BLOCK_SLOTS, Cell, CheckView, ConstraintView, Kept, Layout, Sense, ShapeView,
-    attribute_name, places,
+    AsTyped, AttributeView, BLOCK_SLOTS, Cell, CheckView, ConstraintView, Hold, Kept, Layout, Limit, Sense,
+    ShapeView, limits_in, places,
 };
 use loft_solver::{Attr, Fraction};
 
 use super::attribute;
+use super::lengths::straightened_between;
 use super::links::{Links, body_of};
 use super::sum::{Link, ONE, Sum, ceiling, weighted};
 
 const WANTED: &str = "wanted_";
-/// What tells a formula that stands for checks from one that somebody has typed, and that needs none.
-const SIGNATURE: &str = " + 0";
 
 /// The name of the attribute that says where an anchor was last put.
 pub fn wanted_for(field: &str) -> String {
@@ -42,26 +41,34 @@ pub struct Bounded<'a> {
     pub bounds: Vec<(CheckView<'a>, Kept)>,
 }
 
+/// The formula that computes an attribute, if it is an anchor.
+fn formula_at(layout: &Layout, attr: Attr) -> Option<ConstraintView<'_>> {
+    let solver = layout.raw().solver();
+    let computes_it = |&con: &_| solver.adjustable(con) == 1 && solver.term(con, 0) == attr;
+    let con = solver.constraints_at(attr).find(computes_it)?;
+    layout.constraint_with(solver.priority(con)).filter(|it| wanted_by(it).is_some())
+}
+
+/// The formula that pushes an attribute's body.
+pub fn formula_over(attribute: AttributeView<'_>) -> Option<ConstraintView<'_>> {
+    let layout = Some(attribute).filter(|it| it.is_locked())?.shape().layout();
+    body_of(layout, attribute.attr()).find_map(|(attr, _)| formula_at(layout, attr))
+}
+
 impl<'a> Bounded<'a> {
     /// For the body of an attribute.
     pub fn around(start: AttributeView<'a>) -> Self {
         let layout = start.shape().layout();
-        let (raw, solver) = (layout.raw(), layout.raw().solver());
         let body = Vec::from_iter(body_of(layout, start.attr()).map(|it| it.0));
-        let (mut formula, mut bounds) = (None, BTreeMap::new());
+        let mut bounds = BTreeMap::new();
         for &attr in &body {
-            for con in solver.constraints_at(attr) {
-                if solver.adjustable(con) == 1 && solver.term(con, 0) == attr {
-                    formula =
-                        layout.constraint_with(solver.priority(con)).filter(|it| wanted_by(it).is_some());
-                }
-            }
-            for check in raw.attribute_view(attr).shape().checks() {
+            for check in layout.raw().attribute_view(attr).shape().checks() {
                 let kept =
                     check.kept().filter(|it| pushed_by(layout, it).is_some_and(|it| it.attr() == attr));
                 bounds.extend(kept.map(|kept| (check.id(), (check, kept))));
             }
         }
+        let formula = body.iter().find_map(|&attr| formula_at(layout, attr));
         Self { body, formula, bounds: bounds.into_values().collect() }
     }
 }
@@ -81,26 +88,22 @@ pub enum Effect {
     Idle,
 }
 
-/// How far an anchor may go.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-pub struct Limit {
-    /// Whether it keeps the anchor from going lower.
-    pub is_lower: bool,
-    /// The expression that the anchor may not pass.
-    pub at: String,
+/// A relation with its lengths as linear sums.
+fn straight(layout: &Layout, Kept { typed, marks, .. }: &Kept) -> Option<Link> {
+    let ends = marks.get(1..).filter(|_| typed.sense != Sense::Equal).unwrap_or_default();
+    Link::of(layout, &straightened_between(layout, &typed.to_string(), ends))
 }
 
-/// An inequality as a linear sum, and its right side if that is not linear and so has been left out.
-pub fn sum_of<'t>(layout: &Layout, typed: &'t AsTyped) -> Option<(Link, Option<&'t str>)> {
+/// An inequality as a linear sum, if it is one as it was typed, and its right side if that is not linear and so has been left out.
+pub fn sum_as_typed<'t>(layout: &Layout, typed: &'t AsTyped) -> Option<(Link, Option<&'t str>)> {
     let whole = Link::of(layout, &typed.to_string()).map(|link| (link, None));
-    whole
-        .or_else(|| Some((Link::of(layout, &format!("{} = 0", typed.left))?, Some(&*typed.right))))
-        .or_else(|| Some((Link::of(layout, &super::straightened(layout, &typed.to_string()))?, None)))
+    whole.or_else(|| Some((Link::of(layout, &format!("{} = 0", typed.left))?, Some(&*typed.right))))
 }
 
-/// With it comes the most that the inequality may be out by in micrometres, for roundings.
-pub fn effect_on(layout: &Layout, anchor: Attr, typed: &AsTyped) -> Option<(Effect, i64)> {
-    let (link, right) = sum_of(layout, typed)?;
+/// What a bound says of an anchor. With it comes the most that the inequality may be out by in micrometres, for roundings.
+pub fn effect_on(layout: &Layout, anchor: Attr, kept: &Kept) -> Option<(Effect, i64)> {
+    let typed = &kept.typed;
+    let (link, right) = sum_as_typed(layout, typed).or_else(|| Some((straight(layout, kept)?, None)))?;
     let mut sum = Sum::of(&link);
     Links::new(layout).gather(&mut sum, anchor)?;
     let link = sum.to_link(layout);
@@ -119,36 +122,43 @@ pub fn effect_on(layout: &Layout, anchor: Attr, typed: &AsTyped) -> Option<(Effe
         rounding = weight.abs().over(Fraction::whole(2000))?;
     }
     let is_lower = (typed.sense == Sense::AtLeast) == weight.sign().is_gt();
-    Some((Effect::Limit(Limit { is_lower, at }), ceiling(link.slack.plus(rounding)?)?))
+    Some((Effect::Limit(Limit::new(is_lower, &at)?), ceiling(link.slack.plus(rounding)?)?))
 }
 
-/// Whether a formula has the limit that an inequality comes to.
-pub(super) fn enforces(formula: &ConstraintView, typed: &AsTyped) -> bool {
-    let effect = formula.output().and_then(|anchor| effect_on(anchor.shape().layout(), anchor.attr(), typed));
-    let has = |at: &str| [',', ')'].iter().any(|end| formula.eq().contains(&format!(", {at}{end}")));
-    matches!(effect, Some((Effect::Limit(limit), _)) if has(&limit.at))
+/// The limit that a bound puts on an anchor, if it puts one.
+pub fn limit_on(anchor: AttributeView, kept: &Kept) -> Option<Limit> {
+    match effect_on(anchor.shape().layout(), anchor.attr(), kept)?.0 {
+        Effect::Limit(limit) => Some(limit),
+        Effect::Fixed(_) | Effect::Idle => None,
+    }
 }
 
-/// By how many micrometres a linear inequality is met now, or below 0 missed.
-pub fn margin_of(layout: &Layout, typed: &AsTyped) -> Option<i64> {
-    let link = Link::of(layout, &super::straightened(layout, &typed.to_string()))?;
+/// Whether a check is a bound that needs no limit, since ties keep its sides far enough apart.
+pub fn is_met_by_ties(check: &CheckView) -> bool {
+    let effect = |layout, kept: Kept| effect_on(layout, pushed_by(layout, &kept)?.attr(), &kept);
+    let found = check.shapes().next().zip(check.kept()).and_then(|(it, kept)| effect(it.layout(), kept));
+    matches!(found, Some((Effect::Fixed(0), _)))
+}
+
+/// The limits of a formula for bounds. `None` for any other constraint, and for one like it that somebody has typed.
+pub fn limits_of(constraint: &ConstraintView) -> Option<BTreeSet<Limit>> {
+    wanted_by(constraint).and_then(|_| limits_in(&constraint.eq()))
+}
+
+/// Whether a formula has the limit that a bound comes to.
+pub(super) fn enforces(formula: &ConstraintView, kept: &Kept) -> bool {
+    let limit = formula.output().and_then(|anchor| limit_on(anchor, kept));
+    limit.zip(limits_of(formula)).is_some_and(|(limit, all)| all.contains(&limit))
+}
+
+/// By how many micrometres a linear inequality is met now, or below 0 missed. For an equation it is 0.
+pub fn margin_of(layout: &Layout, kept: &Kept) -> Option<i64> {
+    let link = straight(layout, kept)?;
     let add = |sum: Fraction, &(attr, weight): &(Attr, Fraction)| {
         sum.plus(weight.times(Fraction::from_micrometres(layout.raw().solver().value(attr)))?)
     };
     let excess = link.terms.iter().try_fold(link.constant, add)?;
-    if typed.sense == Sense::AtMost { excess.negated() } else { excess }.to_micrometres()
-}
-
-/// The formula for some limits. Of two that contradict each other, the lower one is met.
-pub fn formula(anchor: AttributeView, mut limits: Vec<Limit>) -> String {
-    limits.sort();
-    limits.dedup();
-    let mut value = attribute_name(&anchor.shape().name(), &wanted_for(anchor.field().name())) + SIGNATURE;
-    for side in limits.chunk_by(|one, next| one.is_lower == next.is_lower) {
-        let all = Vec::from_iter(side.iter().map(|it| &*it.at)).join(", ");
-        value = format!("{}({value}, {all})", if side[0].is_lower { "max" } else { "min" });
-    }
-    format!("{} := {value}", anchor.name())
+    if kept.typed.sense == Sense::AtMost { excess.negated() } else { excess }.to_micrometres()
 }
 
 /// The formulas for bounds that compute a shape's attributes, but for any that somebody has typed.
@@ -158,11 +168,8 @@ pub fn formulas_of(shape: ShapeView<'_>) -> impl Iterator<Item = ConstraintView<
     let readers = wanted
         .flat_map(move |(_, attr)| raw.solver().constraints_at(raw.solver().cell(attr).unwrap_or(attr)));
     readers.filter_map(move |con| layout.constraint_with(raw.constraint_id(con))).filter(move |it| {
-        let is_signed = |wanted: AttributeView| {
-            wanted.shape().slot() == shape.slot()
-                && it.eq().contains(&format!("({}{SIGNATURE},", wanted.name()))
-        };
-        it.output().is_some() && !layout.is_hidden(it.id()) && wanted_by(it).is_some_and(is_signed)
+        let is_its = it.output().is_some_and(|it| it.shape().slot() == shape.slot());
+        is_its && !layout.is_hidden(it.id()) && limits_of(it).is_some()
     })
 }
 
@@ -184,26 +191,28 @@ pub fn formulas_in(layout: &Layout) -> Vec<ConstraintView<'_>> {
     found
 }
 
+/// Whether a freeze holds the body of an anchor, which can then be given no other formula.
+pub fn is_frozen_in(anchor: AttributeView) -> bool {
+    let (shape, layout) = (anchor.shape(), anchor.shape().layout());
+    let is_pinned = |it: AttributeView| !matches!(layout.holds().on(it.attr()), Hold::Free | Hold::Locked);
+    let wanted = || shape.attribute(&wanted_for(anchor.field().name()));
+    layout.has_freezes() && (shape.is_frozen() || is_pinned(anchor) || wanted().is_some_and(is_pinned))
+}
+
 /// Whether one of those has a limit that no bound on its body asks for, since its author had not heard that a bound or a tie
 /// was removed. What is frozen is not pushed meanwhile.
-pub fn is_outdated(formula: &ConstraintView) -> bool {
-    let Some(anchor) = formula.output().filter(|it| !it.shape().is_frozen()) else { return false };
+pub fn has_a_stray_limit(formula: &ConstraintView) -> bool {
+    let (Some(anchor), Some(mut left)) = (formula.output(), limits_of(formula)) else { return false };
     let (layout, solver) = (anchor.shape().layout(), anchor.shape().layout().raw().solver());
-    let eq = formula.eq();
-    let Some((_, limits)) = eq.split_once(&format!("{}{SIGNATURE}", wanted_for(anchor.field().name())))
-    else {
-        return false;
-    };
-    let without = |rest: String, kept: Kept| match effect_on(layout, anchor.attr(), &kept.typed) {
-        Some((Effect::Limit(Limit { at, .. }), _)) => {
-            [",", ")"].iter().fold(rest, |rest, end| rest.replace(&format!(", {at}{end}"), end))
-        }
-        _ => rest,
+    let mut explains_all = |bounds: Vec<Kept>| {
+        bounds.iter().filter_map(|it| limit_on(anchor, it)).for_each(|it| _ = left.remove(&it));
+        left.is_empty()
     };
     // Most bounds name a shape that the formula does, which spares a walk of the body.
-    let is_near = |it: AttributeView| solver.group_of(it.attr()) == solver.group_of(anchor.attr());
+    let is_near =
+        |it: AttributeView| it == anchor || solver.group_of(it.attr()) == solver.group_of(anchor.attr());
     let near = formula.shapes().flat_map(|it| it.checks()).filter_map(|it| it.kept());
-    let rest = near.filter(|it| pushed_by(layout, it).is_some_and(is_near)).fold(limits.into(), without);
-    rest.contains(',')
-        && Bounded::around(anchor).bounds.into_iter().map(|it| it.1).fold(rest, without).contains(',')
+    !explains_all(near.filter(|it| pushed_by(layout, it).is_some_and(is_near)).collect())
+        && !is_frozen_in(anchor)
+        && !explains_all(Bounded::around(anchor).bounds.into_iter().map(|it| it.1).collect())
 }

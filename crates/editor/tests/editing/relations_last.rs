@@ -1,0 +1,285 @@
+//! A relation lasts until somebody removes it, and no longer, whatever three people do at once.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use loft_authoring::{Authoring, repairs_for, wanted_by};
+use loft_difference::{Choice, Plan};
+use loft_layout::{Id, Layout, Request, Value, Writer, attribute_name, attributes_in, linear_terms};
+use loft_piping::{LayoutPiping, ProblemKind};
+use loft_settlement::lost::Work;
+use rand::prelude::*;
+use rand_chacha::ChaCha8Rng;
+use serde_json::json;
+
+use crate::desk::{Desk, seeds};
+use crate::relating_together::{Deed, PLACES, act, miss, relations};
+use crate::yard::{ANA, BEN, Yard};
+
+/// What has been typed and still stands, each by its id: the checks, and the ordinary constraints.
+fn standing(layout: &Layout) -> BTreeSet<String> {
+    let plain = layout.constraints().filter(|it| wanted_by(it).is_none() && it.relation_key().is_none());
+    let names = plain.map(|it| it.name()).chain(layout.checks().map(|it| it.name()));
+    names.map(Into::into).collect()
+}
+
+/// What is known of one relation from its users' deeds alone.
+#[derive(Debug, Default)]
+struct Fate {
+    typed: String,
+    shapes: Vec<Id>,
+    /// Somebody has removed it, undone it, or made a plan that takes it away.
+    was_ended: bool,
+    /// Somebody has then undone that, or made a plan that brings it back.
+    was_recalled: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Turn {
+    Gesture(Deed),
+    Unrelate,
+    Thaw,
+    Restore,
+}
+
+/// Returns the id of the relation that it has been asked to remove, or else what has been typed.
+fn take(turn: Turn, desk: &mut Desk, release: &Layout, random: &mut ChaCha8Rng) -> Option<String> {
+    let layout = &desk.host.layout;
+    match turn {
+        Turn::Gesture(deed) => return act(desk, deed, random),
+        Turn::Unrelate => {
+            let id = standing(layout).into_iter().choose(random)?;
+            match layout.check(&id).is_some() && random.random_bool(0.5) {
+                true => desk.call("removeCheck", json!({"check": id})),
+                false => desk.call("remove", json!({"constraint": id})),
+            };
+            return Some(id);
+        }
+        Turn::Thaw => {
+            let freeze = layout.freezes().choose(random)?.id();
+            desk.call("thaw", json!({"identity": format!("{freeze:?}")}));
+        }
+        Turn::Restore => {
+            let all = Choice::Where(r#"kind = "box""#.parse().unwrap());
+            let requests = Plan::restoring(layout, release, &all, None).unwrap().requests;
+            _ = loft_editor::Host::edit(&mut desk.host, &Request::Batch(requests));
+            desk.editor.layout_changed(&desk.host.layout);
+        }
+    }
+    None
+}
+
+fn number(layout: &Layout, name: &str) -> i64 {
+    let Some(Value::Number(number)) = layout.get(name) else { panic!("{name} is no number") };
+    number
+}
+
+fn made(layout: &Layout, request: Request) -> Option<Layout> {
+    let mut layout = layout.clone();
+    layout.author(Writer::from_random(9), 0, &request).ok().map(|_| layout)
+}
+
+fn shifted(layout: &Layout, name: &str, by: i64) -> Option<Layout> {
+    made(layout, Request::Set { values: vec![(name.into(), Value::Number(number(layout, name) + by))] })
+}
+
+/// Whether a bound was seen to push, and to let go again. It must, unless a freeze, a lock, a loop or another bound is in its way.
+fn assert_pushes(layout: &Layout, id: &str, typed: &str, context: &str) -> bool {
+    let (terms, _) = linear_terms(typed).unwrap();
+    let (own, field) = &terms[0].0;
+    let other = terms.iter().map(|it| &it.0).find(|it| it.0 != *own && it.1 == *field).unwrap();
+    let [pushed, other] = [attribute_name(own, field), attribute_name(&other.0, field)];
+    let far = if typed.contains(">=") { 50_000_000 } else { -50_000_000 };
+    let Some(after) = shifted(layout, &other, far) else { return false };
+    if miss(&after, typed) > 0.05 {
+        let anew =
+            Request::Define { constraint: "anew".into(), eq: typed.into(), adjust: None, computes: None };
+        let is_met = made(&after, anew).is_some_and(|it| miss(&it, typed) < 0.05);
+        assert!(!is_met, "{context}: {id}, {typed}, could push and does not");
+        return false;
+    }
+    let is_source = layout.attribute(&other).unwrap().is_source();
+    let back = shifted(&after, &other, -far).filter(|_| is_source);
+    assert!(
+        back.iter().all(|it| number(it, &pushed) == number(layout, &pushed)),
+        "{context}: {typed} holds on"
+    );
+    back.is_some() && number(&after, &pushed) != number(layout, &pushed)
+}
+
+#[test]
+fn none_goes_or_comes_back_unasked_each_bound_pushes_and_servers_come_to_rest() {
+    use self::Turn::*;
+    use crate::relating_together::Deed::*;
+    let gestures = [Relate, Relate, Relate, Relate, Relate, Move, Move, Delete, Undo, Freeze].map(Gesture);
+    let turns = [&gestures[..], &[Unrelate, Unrelate, Thaw, Thaw, Restore]].concat();
+    let (mut lasted, mut ended, mut pushed, mut repairs) = (0, 0, 0, 0);
+    for seed in seeds(300) {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let mut yard = Yard::opening(Desk::boxes(&PLACES, &[]).host.layout);
+        yard.desks.iter_mut().for_each(|it| it.host.states_in_full = true);
+        let (mut fates, mut release) = (BTreeMap::<String, Fate>::new(), yard.live.clone());
+        // In some runs nothing may bring a relation back.
+        let turns =
+            Vec::from_iter(turns.iter().filter(|it| seed % 2 == 0 || !matches!(it, Restore | Gesture(Undo))));
+        for _ in 0..40 {
+            let (who, turn) = (random.random_range(0..3), **turns.choose(random).unwrap());
+            let desk = yard.at(who);
+            let before = standing(&desk.host.layout);
+            let asked = take(turn, desk, &release, random);
+            let (layout, after) = (&desk.host.layout, standing(&desk.host.layout));
+            let is_plan = matches!(turn, Restore | Gesture(Undo));
+            for id in after.difference(&before) {
+                let fate = fates.entry(id.clone()).or_default();
+                if is_plan {
+                    (fate.was_recalled, fate.was_ended) = (true, fate.was_ended || fate.typed.is_empty());
+                    continue;
+                }
+                fate.typed = asked.clone().unwrap_or_else(|| panic!("seed {seed}: {turn:?} has made {id}"));
+                let named = attributes_in(&fate.typed).unwrap().into_iter();
+                fate.shapes = named.map(|it| layout.shape(&it.0).unwrap().id()).collect();
+            }
+            // Two people who bring one back at once make namesakes, whose fates are their plans'.
+            for id in before.difference(&after).filter(|it| !it.contains('~')) {
+                let fate = fates.entry(id.clone()).or_default();
+                let has_its_shapes = fate.shapes.iter().all(|&it| layout.shape_with(it).is_some());
+                let is_asked = is_plan || asked.as_ref() == Some(id) || fate.was_recalled;
+                assert!(is_asked || !has_its_shapes, "seed {seed}: {turn:?} has taken {id}, {fate:?}");
+                fate.was_ended = true;
+            }
+            if random.random_bool(0.3) {
+                yard.send(&[who]);
+                repairs += if random.random_bool(0.5) { yard.sweep() } else { 0 };
+                yard.hear(who);
+                release = if random.random_bool(0.2) { yard.live.clone() } else { release };
+            }
+        }
+        yard.settled([]);
+        repairs += yard.sweep();
+        let (layout, context) = (&yard.live, &format!("seed {seed}"));
+        let is_told = |id: &str| {
+            let mut lost = yard.open.values().map(|it| &it.work);
+            lost.any(|it| matches!(it, Work::Rejected { rejection, .. } if rejection.constraint == id))
+        };
+        let (stands, listed) = (standing(layout), relations(layout, seed));
+        for (id, fate) in &fates {
+            let has_its_shapes = fate.shapes.iter().all(|&it| layout.shape_with(it).is_some());
+            if stands.contains(id) {
+                assert!(!fate.was_ended || fate.was_recalled, "{context}: {id} is back, {fate:?}");
+                lasted += 1;
+            } else {
+                assert!(
+                    fate.was_ended || !has_its_shapes || is_told(id),
+                    "{context}: {id} has gone, {fate:?}"
+                );
+                let is_left = layout.constraint(id).is_some_and(|it| wanted_by(&it).is_none());
+                assert!(!is_left, "{context}: the constraint of {id} is left");
+                ended += 1;
+            }
+        }
+        assert!(layout.problems().iter().all(|it| it.kind != ProblemKind::Bound), "{context}");
+        for check in layout.checks() {
+            let typed = check.kept().unwrap().typed.to_string();
+            assert!(listed.contains_key(&typed));
+            pushed += usize::from(
+                typed.contains(['<', '>']) && assert_pushes(layout, &check.name(), &typed, context),
+            );
+        }
+    }
+    eprintln!("{lasted} lasted, {ended} ended, {pushed} pushed, {repairs} repairs");
+    assert!(lasted > 500 && ended > 500 && pushed > 50 && repairs > 50);
+}
+
+fn relate(id: &str, eq: &str) -> serde_json::Value {
+    json!({"op": "define", "constraint": id, "eq": eq, "restate": true})
+}
+
+fn remove(id: &str) -> serde_json::Value {
+    json!({"op": "remove", "constraint": id})
+}
+
+fn yard() -> Yard {
+    let mut yard = Yard::new(&[]);
+    yard.desks.iter_mut().for_each(|it| it.host.states_in_full = true);
+    yard
+}
+
+#[test]
+fn making_room_for_one_does_not_bring_back_another() {
+    for order in [[ANA, BEN], [BEN, ANA]] {
+        let mut yard = yard();
+        yard.at(ANA).edit(relate("row", "C.x - B.x = B.x - A.x"));
+        yard.settled([]);
+        yard.at(ANA).edit(relate("pitch", "B.x = A.x + 300"));
+        yard.at(BEN).edit(remove("row"));
+        order.into_iter().for_each(|who| yard.send(&[who]));
+        let problems = Vec::from_iter(yard.live.problems().into_iter().map(|it| it.message));
+        assert_eq!(problems, ["C is still tied by a relation that has been removed"]);
+        assert_eq!((yard.sweep(), yard.settled(["C.x"])), (1, [600.0]));
+        yard.at(BEN).drag(&["C"], [500.0, 0.0]);
+        assert_eq!(yard.settled(["A.x", "B.x", "C.x"]), [0.0, 300.0, 1100.0]);
+        assert_eq!(standing(&yard.live), ["pitch".into()].into());
+    }
+}
+
+#[test]
+fn removing_a_relation_that_lost_leaves_the_one_that_won() {
+    let mut yard = yard();
+    yard.at(ANA).edit(relate("even", "C.x - B.x = B.x - A.x"));
+    yard.at(BEN).edit(relate("wider", "C.x - B.x = B.x - A.x + 500"));
+    yard.settled([]);
+    _ = loft_editor::Host::edit(&mut yard.at(BEN).host, &Request::Remove { constraint: "wider".into() });
+    yard.at(ANA).drag(&["C"], [100.0, 0.0]);
+    let [a, b, c] = yard.settled(["A.x", "B.x", "C.x"]);
+    assert_eq!((c - b, standing(&yard.live)), (b - a, ["even".into()].into()));
+}
+
+#[test]
+fn a_removed_bound_stays_away_when_its_formula_is_rejected() {
+    let mut yard = yard();
+    yard.at(ANA).edit(relate("near", "B.x >= A.right + 100"));
+    yard.at(ANA).edit(relate("far", "B.x <= A.right + 3000"));
+    yard.settled([]);
+    yard.at(ANA).edit(relate("walkway", "B.x >= C.x - 900"));
+    yard.at(BEN).edit(remove("near"));
+    yard.send(&[ANA]);
+    yard.settled([]);
+    yard.sweep();
+    yard.settled([]);
+    yard.at(BEN).drag(&["B"], [-250.0, 0.0]);
+    assert_eq!(yard.settled(["B.x"]), [50.0]);
+    assert_eq!(standing(&yard.live), ["far".into(), "walkway".into()].into());
+}
+
+#[test]
+fn a_repair_does_not_beat_an_offline_drag() {
+    let mut yard = yard();
+    yard.at(ANA).edit(relate("low", "B.x >= A.right + 50"));
+    yard.at(ANA).edit(relate("floor", "B.x >= -900"));
+    yard.settled([]);
+    yard.at(2).drag(&["B"], [70.0, 0.0]);
+    yard.at(ANA).edit(relate("high", "B.right <= C.x - 50"));
+    yard.at(BEN).edit(remove("low"));
+    yard.send(&[ANA, BEN]);
+    assert_eq!((yard.sweep(), yard.settled(["B.x"])), (1, [370.0]));
+}
+
+#[test]
+fn a_frozen_shape_keeps_its_bounds_and_gets_their_formula_back_after_the_thaw() {
+    let mut yard = yard();
+    yard.at(ANA).edit(relate("aft", "B.x >= A.right + 50"));
+    yard.at(ANA).edit(relate("fore", "B.right <= C.x - 50"));
+    yard.at(ANA).edit(json!({"op": "freeze", "freeze": "shop", "shapes": ["B"]}));
+    yard.settled([]);
+    for constraint in ["aft", "fore"].map(String::from) {
+        let refusal = yard.live.rehearse(Writer::from_random(9), 0, &Request::Remove { constraint });
+        assert_eq!(refusal.unwrap_err().reason, loft_layout::Reason::Frozen);
+    }
+    yard.at(ANA).edit(json!({"op": "delete", "shape": "C"}));
+    yard.settled([]);
+    assert_eq!(repairs_for(&yard.live), []);
+    yard.at(ANA).edit(json!({"op": "thaw", "freeze": "shop"}));
+    yard.settled([]);
+    assert_eq!((yard.sweep(), yard.settled(["B.x"])), (1, [300.0]));
+    yard.at(ANA).drag(&["A"], [1000.0, 0.0]);
+    assert_eq!(yard.settled(["B.x"]), [1150.0]);
+}
