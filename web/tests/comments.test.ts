@@ -117,3 +117,21 @@ scenario("a deleted thread takes no reply", { layout }, async ({ ann }) => {
   await ann.says("thread-title", /has been deleted/);
   await ann.the("comment-text").waitFor({ state: "hidden" });
 });
+
+scenario("a mention waits for no server, or its tab asks before it is left", { layout }, async (scene) => {
+  const { ann, bob, cluster } = scene;
+  await openAs(bob, pageAt(cluster, 1), await addUser(cluster, "Bob", "editor"));
+  await openAs(ann, pageAt(cluster, 0), await addUser(cluster, "Ann", "editor"));
+  // The page's questions about who has a role are neither answered nor given up.
+  await ann.page.evaluate(() => {
+    window.fetch = () => new Promise(() => {});
+  });
+  await comment(ann, "A", "@bob do not cut it yet");
+  await bob.says("losses-open", /^1 mention$/);
+  await ann.is("saved");
+
+  await ann.enter("comment-text", "@cat nor you");
+  await ann.selection();
+  assert.match((await ann.the("comment-text").getAttribute("placeholder")) ?? "", /Sending “@cat nor you”/);
+  assert(await ann.page.evaluate(() => !dispatchEvent(new Event("beforeunload", { cancelable: true }))));
+});

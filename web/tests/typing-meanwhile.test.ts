@@ -217,3 +217,38 @@ scenario(
     await ann.says("problem", /begun before this tab left the branch/);
   },
 );
+
+const pipe = {
+  shape: "P",
+  kind: "pipe",
+  x1: 470,
+  y1: 370,
+  x2: 870,
+  y2: 370,
+  z1: 100,
+  z2: 100,
+  spec: "CS150",
+};
+
+scenario("the boxes for pipes have seen only what they showed", { layout: [pipe] }, async ({ ann, bob }) => {
+  await ann.select("P");
+  await bob.select("P");
+  // Typing that is given up leaves the next box alone.
+  await ann.the("attr-bore").fill("5");
+  await ann.press("Escape");
+  await bob.enter("piping-welds", "150");
+  await ann.has({ "P.field_welds": 150 });
+  await ann.enter("piping-welds", "250");
+  await bob.has({ "P.field_welds": 250 });
+
+  await ann.the("piping-spec").fill("SS10");
+  await ann.selection();
+  await bob.enter("piping-spec", "CU");
+  await ann.has({ "P.spec": "CU" });
+  await ann.press("Enter");
+  await bob.has({ "P.spec": "SS10" });
+  await hears(bob, ann);
+  await bob.says("losses-open", /^1 lost/);
+  await bob.the("losses-open").click();
+  await bob.says("losses", /CU/);
+});

@@ -1,9 +1,13 @@
 //! Work on very many selected shapes at once.
 
+use loft_layout::raw::PIPE_KIND;
 use loft_layout::{Field, Request, ShapeView, Value};
+use loft_piping::{FIELD_WELDS, Run, ShapePiping};
 
 use crate::explain::Problem;
 use crate::figure::term;
+use crate::measure::length;
+use crate::specs::PipeBox;
 use crate::typed::Typed;
 use crate::{Editor, Host, count};
 
@@ -25,25 +29,52 @@ impl Editor {
     /// one of another kind.
     pub(crate) fn set_all(&mut self, host: &mut impl Host, field: &str, typed: &str) -> bool {
         let shapes = self.selection.shapes(host.layout());
+        if let Some(meant) = shapes.iter().find_map(|&it| PipeBox::named(it, field)) {
+            return self.set_all_pipes(host, meant, field, typed);
+        }
         let writes = writes(host.layout(), &shapes, field, typed);
         let (selected, wanted) = (shapes.len(), writes.clone().unwrap_or_default());
         let request = writes.map(|values| Request::Set { values });
-        let sight = self.history.end_typing();
-        self.history.enter(sight.filter(|_| request.is_ok()));
         let is_done = self.commit_parsed(host, &format!("Change {field}"), request);
         // Of shapes that are tied together, only some can have the value.
         let has_it =
             |(name, value): &&(String, Value)| host.layout().get(name).unwrap_or(Value::Absent) == *value;
         let written = wanted.iter().filter(has_it).count();
-        self.trouble.remark = is_done.then(|| match selected - written {
-            0 => format!("Set {field} on {}.", count(written, "shape")),
-            left => format!(
-                "Set {field} on {}, and left out {} where it is frozen, locked, computed or does not apply.",
-                count(written, "shape"),
-                count(left, "shape")
-            ),
-        });
+        self.trouble.remark = is_done.then(|| tally(field, written, selected));
         is_done
+    }
+
+    /// Does for all the selected pipes what a box of the inspector does for one.
+    fn set_all_pipes(&mut self, host: &mut impl Host, meant: PipeBox, field: &str, typed: &str) -> bool {
+        let shapes = self.selection.shapes(host.layout());
+        let (selected, pipes) = (shapes.len(), shapes.into_iter().filter(|it| it.kind() == PIPE_KIND));
+        let is_riser = |it: &ShapeView| it.run().is_some_and(Run::is_riser);
+        let written = match meant {
+            PipeBox::Length => {
+                let pipes = Vec::from_iter(pipes.filter(|it| length(*it).is_some()).map(|it| it.id()));
+                self.set_lengths(host, &pipes, typed)
+            }
+            PipeBox::Height(last) => {
+                let count = pipes.filter(|it| last.is_some() || !is_riser(it)).count();
+                self.set_height(host, last, typed).then_some(count)
+            }
+            PipeBox::Spec => return self.set_spec(host, typed),
+            PipeBox::FieldWelds => return self.set_all(host, FIELD_WELDS, typed),
+        };
+        self.trouble.remark = written.map(|written| tally(field, written, selected));
+        written.is_some()
+    }
+}
+
+/// What to say of an attribute that some of the selected shapes have been given.
+pub fn tally(field: &str, written: usize, selected: usize) -> String {
+    match selected - written {
+        0 => format!("Set {field} on {}.", count(written, "shape")),
+        left => format!(
+            "Set {field} on {}, and left out {} where it is frozen, locked, computed or does not apply.",
+            count(written, "shape"),
+            count(left, "shape")
+        ),
     }
 }
 

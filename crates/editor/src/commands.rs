@@ -5,7 +5,8 @@ use loft_layout::{
     AsTyped, ConstraintView, Field, LENGTH, Layout, Request, ShapeView, Value, attribute_name, attributes_in,
     format_mm,
 };
-use loft_piping::LayoutPiping;
+use loft_piping::spec::SPEC;
+use loft_piping::{HEIGHTS, LayoutPiping};
 
 use crate::explain::{Problem, describe, eq_showing};
 use crate::figure::{SYSTEM, axis_of, noun, number, term};
@@ -16,6 +17,7 @@ use crate::recipes::Recipe;
 use crate::seat::tied_outside;
 use crate::selection::Mode;
 use crate::slope::typed_ties;
+use crate::specs::PipeBox;
 use crate::typed::Typed;
 use crate::{Editor, Host};
 
@@ -74,12 +76,15 @@ impl Editor {
         field: &str,
         typed: &str,
     ) -> bool {
+        let meant = host.layout().shape(shape).and_then(|it| PipeBox::named(it, field));
         // The inspector shows `x` as X and `label` as Label.
         let (lower, name) = (loft_layout::name_key(field), Typed::in_form(host.layout(), field).name);
         let clash = host.layout().shape(shape).and_then(|view| {
             let is_standard =
                 view.attribute(&lower).is_some_and(|it| Field::standard(view.kind()).contains(it.field()));
-            if is_standard {
+            if meant.is_some() && ![LENGTH, SPEC, HEIGHTS[0], HEIGHTS[1]].contains(&&*name) {
+                Some(format!("{shape} has a box for “{field}”. Change it there, or choose another name"))
+            } else if is_standard {
                 Some(format!("“{field}” is the name of {shape}’s {}. Choose another name", noun(&lower)))
             } else {
                 let message = || format!("{shape} has “{name:.40}” already. Change it in its own box");
@@ -88,56 +93,30 @@ impl Editor {
         });
         match clash {
             Some(message) => self.commit_parsed(host, "", Err(message)),
-            None => {
-                let begun_on = self.history.typing_on.take();
-                self.history.begin_typing(host.layout(), None);
-                self.history.typing_on.clone_from(&begun_on);
-                let is_done = self.set_value(host, shape, &name, typed);
-                // A form that is refused stays open, on the same shape.
-                self.history.typing_on = begun_on.filter(|_| !is_done);
-                is_done
-            }
+            None if name == LENGTH => self.set_value(host, shape, &name, typed),
+            None => self.type_value(host, shape, &name, typed),
         }
-    }
-
-    /// The id that the shape has now, which may have passed to another since typing began. `None`, with a problem, if it has gone.
-    fn typed_on(&mut self, host: &mut impl Host, shape: &str, typed: &str) -> Option<String> {
-        let Some((_, id)) = self.history.typing_on.take().filter(|(name, _)| name == shape) else {
-            return Some(shape.to_owned());
-        };
-        let name = host.layout().shape_by(id).map(|it| it.name().into_owned());
-        if name.is_none() {
-            self.history.end_typing();
-            let message = format!("a colleague deleted {shape} while you were typing “{typed}”");
-            self.commit_parsed(host, "", Err(message));
-        }
-        name
     }
 
     /// Takes what was typed into one of the inspector's boxes.
     pub(crate) fn type_value(&mut self, host: &mut impl Host, shape: &str, field: &str, typed: &str) -> bool {
-        let Some(shape) = self.typed_on(host, shape, typed) else { return false };
-        if field == LENGTH && host.layout().shape(&shape).is_some_and(|it| it.measured_between().is_some()) {
-            return self.set_length(host, &shape, typed);
+        if field == LENGTH && host.layout().shape(shape).is_some_and(|it| it.measured_between().is_some()) {
+            return self.set_length(host, shape, typed);
         }
         let selected =
             self.selection.only(host.layout()).filter(|it| it.name() == shape && it.kind() == "pipe");
-        let end = loft_piping::HEIGHTS[..2].iter().position(|it| *it == field).filter(|_| selected.is_some());
+        let end = HEIGHTS[..2].iter().position(|it| *it == field).filter(|_| selected.is_some());
         if let Some(end) =
             end.filter(|_| host.layout().reads(loft_layout::Reading::Heights) && parse_length(typed).is_ok())
         {
-            let sight = self.history.end_typing();
-            self.history.enter(sight);
             return self.set_height(host, Some(end == 1), typed);
         }
-        self.set_value(host, &shape, field, typed)
+        self.set_value(host, shape, field, typed)
     }
 
     /// Sets an attribute from what was typed.
-    pub(crate) fn set_value(&mut self, host: &mut impl Host, shape: &str, field: &str, typed: &str) -> bool {
-        let Some(shape) = &self.typed_on(host, shape, typed) else { return false };
+    fn set_value(&mut self, host: &mut impl Host, shape: &str, field: &str, typed: &str) -> bool {
         let handled = host.layout().shape(shape).filter(|_| axis_of(field).is_some()).map(|it| it.id());
-        self.end_drag();
         self.renew_seats(host, handled.as_slice());
         let (view, meant) = (host.layout().shape(shape), Typed::named(host.layout(), field));
         let field = &*meant.name;
@@ -164,8 +143,6 @@ impl Editor {
             }
             _ => Ok(request),
         });
-        let sight = self.history.end_typing();
-        self.history.enter(sight.filter(|_| request.is_ok()));
         let label = format!("Change {field}");
         match request {
             Ok(request) => self.commit_on(host, &label, &request, handled),
@@ -236,14 +213,8 @@ impl Editor {
             return self.restate(host, &check, Some(typed));
         }
         let constraint = host.layout().constraint(name).ok_or_else(|| format!("{name} has been removed"));
-        let sight = self.history.end_typing();
         let request = constraint.and_then(|constraint| {
-            if sight.is_some_and(|sight| !sight.includes(host.layout(), constraint.id())) {
-                return Err(
-                    "a colleague changed this gap while you were typing. Type it again to replace theirs"
-                        .into(),
-                );
-            }
+            self.has_seen_gap(host.layout(), constraint.id())?;
             let mut definition = definition_of(&constraint);
             if let Request::Define { eq, computes, .. } = &mut definition {
                 *eq = eq_showing(&constraint, parse_length(typed)?);

@@ -3,126 +3,20 @@
 //! No constraint ties heights, so none can close a loop. A gesture writes all the heights that must change together, and if
 //! a colleague's leaves two joined ends apart, that is a problem.
 
-use std::collections::{BTreeMap, VecDeque};
-
 use loft_layout::raw::PIPE_KIND;
-use loft_layout::{Id, Layout, Reading, Request, ShapeView, Value, attribute_name};
+use loft_layout::{Layout, Reading, Request, ShapeView, Value, attribute_name};
 use loft_piping::spec::{SPEC, spec_of};
-use loft_piping::{DECLARATIONS, HEIGHTS, ROUNDING, Run, ShapePiping};
+use loft_piping::{DECLARATIONS, ROUNDING, Run, ShapePiping};
 
-use crate::bulk::MAX_HANDLED;
 use crate::figure::{Figure, SYSTEM, Symbol, end_field, term, text};
 use crate::geometry::{AXES, Point};
 use crate::gesture::{port_at, unwatching};
 use crate::length::parse_length;
+use crate::lift::{Heights, lifting, tied};
 use crate::ties::Tie;
 use crate::{Editor, Host};
 
 const TURNED_OFF: &str = "heights are not turned on in this layout: see Specifications in the menu";
-
-/// The shapes that share a constraint with one.
-fn tied(shape: ShapeView) -> impl Iterator<Item = ShapeView> {
-    let all = BTreeMap::from_iter(shape.constraints().flat_map(|tie| tie.shapes()).map(|it| (it.id(), it)));
-    all.into_values().filter(move |it| it.id() != shape.id())
-}
-
-fn is_joined(pipe: ShapeView, end: usize, host: ShapeView) -> bool {
-    pipe.ends().nth(end).is_some_and(|end| end.hosts().any(|it| it.id() == host.id()))
-}
-
-fn plan([x, y, _]: [i64; 3]) -> [i64; 2] {
-    [x, y]
-}
-
-/// New heights, and all that must follow them to stay joined. A pipe that follows stays level if it was, so a change
-/// ends at risers, at falls and at equipment.
-#[derive(Default)]
-struct Lift<'a> {
-    /// By shape and place in [`HEIGHTS`].
-    heights: BTreeMap<(Id, usize), (ShapeView<'a>, i64)>,
-    changed: VecDeque<ShapeView<'a>>,
-}
-
-impl<'a> Lift<'a> {
-    /// The first height that an end is given stands.
-    fn put(&mut self, shape: ShapeView<'a>, place: usize, height: i64) {
-        if self.heights.len() < 2 * MAX_HANDLED && !self.heights.contains_key(&(shape.id(), place)) {
-            self.heights.insert((shape.id(), place), (shape, height));
-            self.changed.push_back(shape);
-        }
-    }
-
-    fn after(&self, pipe: ShapeView, Run(mut ends): Run) -> Run {
-        (0..2).for_each(|end| {
-            ends[end][2] = self.heights.get(&(pipe.id(), end)).map_or(ends[end][2], |it| it.1)
-        });
-        Run(ends)
-    }
-
-    /// Raises one end of a pipe that follows, or all of it if it is level or is met between its ends.
-    fn carry(&mut self, pipe: ShapeView<'a>, end: Option<usize>, by: i64) {
-        let Some(run) = pipe.run().filter(|_| by != 0) else { return };
-        let is_carried = |&it: &usize| end.map_or(!run.is_riser(), |end| end == it || run.rise() == 0);
-        (0..2).filter(is_carried).for_each(|it| self.put(pipe, it, run.0[it][2] + by));
-    }
-
-    fn follow(&mut self, pipe: ShapeView<'a>, old: Run) {
-        let new = self.after(pipe, old);
-        let end_at =
-            |run: Run, spot: [i64; 3]| (0..2).find(|&end| Run([run.0[end], spot]).length() <= 2 * ROUNDING);
-        let lift_at = |spot: [i64; 3]| match end_at(old, spot) {
-            Some(end) => new.0[end][2] - old.0[end][2],
-            None => {
-                new.height_at(plan(spot)).zip(old.height_at(plan(spot))).map_or(0, |(new, old)| new - old)
-            }
-        };
-        for other in tied(pipe) {
-            if let Some(run) = (other.kind() == PIPE_KIND).then(|| other.run()).flatten() {
-                for end in 0..2 {
-                    if is_joined(other, end, pipe) {
-                        self.carry(other, Some(end), lift_at(run.0[end]));
-                    } else if is_joined(pipe, end, other) {
-                        self.carry(other, end_at(run, old.0[end]), lift_at(old.0[end]));
-                    }
-                }
-            } else if Symbol::of(other.kind()).is_fitting() {
-                let Point([x, y]) = Figure::of(other.layout(), other).bounds().centre();
-                let Some(z) = other.height() else { continue };
-                let nearer = usize::from((old.0[1][2] - z).abs() < (old.0[0][2] - z).abs());
-                let is_at_an_end = old.is_riser() && is_joined(pipe, nearer, other) && !other.rides_on(pipe);
-                self.carry_fitting(other, z, lift_at(if is_at_an_end { old.0[nearer] } else { [x, y, z] }));
-            }
-        }
-    }
-
-    /// Takes along the other pipes that end on it.
-    fn carry_fitting(&mut self, fitting: ShapeView<'a>, height: i64, by: i64) {
-        if by == 0 || self.heights.contains_key(&(fitting.id(), 2)) {
-            return;
-        }
-        self.heights.insert((fitting.id(), 2), (fitting, height + by));
-        for (pipe, run) in
-            tied(fitting).filter(|it| it.kind() == PIPE_KIND).filter_map(|it| Some((it, it.run()?)))
-        {
-            let ends = (0..2).filter(|&end| is_joined(pipe, end, fitting));
-            self.carry(pipe, ends.min_by_key(|&end| (run.0[end][2] - height).abs()), by);
-        }
-    }
-
-    fn request(mut self) -> Request {
-        while let Some(pipe) = self.changed.pop_front() {
-            pipe.run().into_iter().for_each(|run| self.follow(pipe, run));
-        }
-        // A fitting with no height of its own has that of its pipes.
-        let stated = self
-            .heights
-            .into_iter()
-            .filter(|((_, at), (it, _))| *at < 2 || it.attribute(HEIGHTS[2]).is_some());
-        Request::Set {
-            values: stated.map(|((_, at), (it, z))| (term(it, HEIGHTS[at]), Value::Number(z))).collect(),
-        }
-    }
-}
 
 /// The height at which a run leaves a shape at a point, if that has one. A riser is left from an end that is free.
 pub fn height_at(shape: ShapeView, at: Point) -> Option<i64> {
@@ -166,23 +60,21 @@ fn step_from(pipe: ShapeView, last: bool) -> Option<(ShapeView, i64)> {
 impl Editor {
     /// Gives the selected pipes a height: at their starts, at their ends, or with neither named, all along.
     pub(crate) fn set_height(&mut self, host: &mut impl Host, last: Option<bool>, typed: &str) -> bool {
-        let layout = host.layout();
         let request = parse_length(typed).and_then(|height| {
-            let mut lift = Lift::default();
+            let (layout, mut wanted, mut stay) = (host.layout(), Heights::new(), Heights::new());
             let pipes = self.selection.shapes(layout).into_iter().filter(|it| it.kind() == PIPE_KIND);
             for pipe in pipes.filter(|it| last.is_some() || !it.run().is_some_and(Run::is_riser)) {
-                for end in (0..2).filter(|&end| last.is_none_or(|last| usize::from(last) == end)) {
-                    lift.put(pipe, end, height);
+                for end in 0..2 {
+                    match last.is_none_or(|last| usize::from(last) == end) {
+                        true => _ = wanted.insert((pipe.id(), end), height),
+                        false => stay.extend(pipe.run().map(|run| ((pipe.id(), end), run.0[end][2]))),
+                    }
                 }
-                // The other end stays, whatever follows.
-                lift.heights.extend(last.zip(pipe.run()).map(|(last, run)| {
-                    ((pipe.id(), usize::from(!last)), (pipe, run.0[usize::from(!last)][2]))
-                }));
             }
-            match lift.heights.is_empty() {
+            match wanted.is_empty() {
                 _ if !layout.would_read(Reading::Heights) => Err(TURNED_OFF.into()),
                 true => Err("select pipes that are not risers, or give a riser’s ends their heights".into()),
-                false => Ok(lift.request()),
+                false => lifting(host, &wanted, &stay),
             }
         });
         self.commit_parsed(host, "Change height", request)

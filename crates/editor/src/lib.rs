@@ -31,6 +31,7 @@ mod gesture;
 mod heights;
 mod history;
 mod host;
+mod lift;
 mod measure;
 mod named;
 mod names;
@@ -53,6 +54,7 @@ mod standards;
 mod survivors;
 mod ties;
 mod turn;
+mod typing;
 
 use std::borrow::Cow;
 
@@ -77,6 +79,7 @@ pub struct Editor {
     hovered: Option<Id>,
     drag: Option<gesture::Drag>,
     history: history::History,
+    typing: typing::Typing,
     names: names::Names,
     /// The writers that this editor's edits have had.
     writers: Vec<Writer>,
@@ -101,6 +104,7 @@ impl Editor {
             hovered: None,
             drag: None,
             history: history::History::default(),
+            typing: typing::Typing::default(),
             names: names::Names::new(seed),
             writers: Vec::new(),
             focus: explain::Focus::default(),
@@ -149,7 +153,7 @@ impl Editor {
 
     /// Says that its user has gone to a branch, or back. Nothing that was selected, begun or done before counts there.
     pub fn start_afresh(&mut self, layout: &loft_layout::Layout) {
-        (self.drag, self.trouble, self.removals) = Default::default();
+        (self.drag, self.trouble, self.removals, self.typing) = Default::default();
         self.history.clear();
         self.selection.pick(selection::Mode::Replace, []);
         self.scene.outdate();
@@ -253,10 +257,16 @@ impl Editor {
         handled: Option<Id>,
     ) -> bool {
         self.end_drag();
+        let done = self.attempt_in_order(host, request, handled);
+        self.history.close(label);
+        done
+    }
+
+    /// The same, as part of the open step.
+    fn attempt_in_order(&mut self, host: &mut impl Host, request: &Request, handled: Option<Id>) -> bool {
         let spelled = spelled_out(host, request);
         let Ok(request) = spelled.as_deref() else {
             self.attempt(host, request);
-            self.history.close(label);
             return false;
         };
         let (notes, lineups) =
@@ -265,7 +275,6 @@ impl Editor {
         if done {
             self.keep_order(host, &lineups, handled);
         }
-        self.history.close(label);
         self.focus.invalidate();
         done
     }

@@ -38,9 +38,9 @@ pub fn last_length(typed: &AsTyped) -> Option<(&str, i64)> {
 impl Editor {
     /// States afresh the relation that a check keeps, on the ties that there are now, and with another length if one is typed.
     pub(crate) fn restate(&mut self, host: &mut impl Host, check: &str, length: Option<&str>) -> bool {
-        self.history.end_typing();
-        let kept = host.layout().check(check).and_then(|it| it.kept());
-        let request = kept.ok_or_else(|| format!("{check} has been removed")).and_then(|mut kept| {
+        let kept = host.layout().check(check).and_then(|it| Some((it.id(), it.kept()?)));
+        let request = kept.ok_or_else(|| format!("{check} has been removed")).and_then(|(id, mut kept)| {
+            self.has_seen_gap(host.layout(), id)?;
             if let Some((typed, (before, _))) = length.zip(last_length(&kept.typed)) {
                 kept.typed.right = format!("{before}{}", format_mm(parse_length(typed)?));
             }

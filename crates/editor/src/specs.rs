@@ -1,13 +1,15 @@
 //! What the panels say of specifications, and giving pipes one.
 
 use loft_layout::raw::PIPE_KIND;
-use loft_layout::{Layout, Reading, Request, ShapeView, Value, format_mm, tidied};
+use loft_layout::{LENGTH, Layout, Reading, Request, ShapeView, Value, format_mm, name_key, tidied};
 use loft_piping::spec::{SPEC, spec_of};
 use loft_piping::{FIELD_WELDS, Item, ShapePiping, Stretch};
 use serde::Serialize;
 
+use crate::bulk::tally;
 use crate::figure::term;
 use crate::panel::shown;
+use crate::typed::Typed;
 use crate::{Editor, Host};
 
 /// The most of a pipe's pieces and fittings that the inspector lists.
@@ -32,12 +34,46 @@ impl Specs {
     }
 }
 
+/// One of the inspector's boxes for a pipe that is more than an attribute of that name.
+#[derive(Clone, Copy)]
+pub enum PipeBox {
+    Length,
+    /// Of its last or first end, or of both.
+    Height(Option<bool>),
+    Spec,
+    FieldWelds,
+}
+
+impl PipeBox {
+    /// The one that a name in a form means for a shape. A further attribute that it has by that name comes first.
+    pub fn named(shape: ShapeView, name: &str) -> Option<Self> {
+        let layout = shape.layout();
+        (shape.kind() == PIPE_KIND).then_some(())?;
+        let (has_heights, has_specs) =
+            (layout.would_read(Reading::Heights), layout.would_read(Reading::Specs));
+        match &*name_key(name) {
+            "z1" if has_heights => Some(Self::Height(Some(false))),
+            "z2" if has_heights => Some(Self::Height(Some(true))),
+            SPEC if has_specs => Some(Self::Spec),
+            _ if shape.attribute(&Typed::in_form(layout, name).name).is_some() => None,
+            LENGTH => Some(Self::Length),
+            "height" if has_heights => Some(Self::Height(None)),
+            "at its start" if has_heights => Some(Self::Height(Some(false))),
+            "at its end" if has_heights => Some(Self::Height(Some(true))),
+            "specification" if has_specs => Some(Self::Spec),
+            "field welds" | "field welds at" if has_specs => Some(Self::FieldWelds),
+            _ => None,
+        }
+    }
+}
+
 /// What the inspector says of the selected pipes. What they differ in is empty.
 #[derive(Serialize)]
 #[cfg_attr(test, derive(ts_rs::TS))]
 #[serde(rename_all = "camelCase")]
 pub struct Piping {
-    spec: String,
+    /// `None` if they differ.
+    spec: Option<String>,
     /// Of their starts and their ends.
     heights: [String; 2],
     /// As they are typed.
@@ -53,11 +89,7 @@ impl Piping {
         let (&&first, rest) = pipes.split_first()?;
         let agreed = |read: &dyn Fn(ShapeView) -> String| {
             let own = read(first);
-            if rest.len() < MOST_COMPARED && rest.iter().all(|&&it| read(it) == own) {
-                own
-            } else {
-                String::new()
-            }
+            (rest.len() < MOST_COMPARED && rest.iter().all(|&&it| read(it) == own)).then_some(own)
         };
         let height =
             |pipe: ShapeView, end: usize| pipe.run().map_or(Value::Error, |run| Value::Number(run.0[end][2]));
@@ -70,8 +102,9 @@ impl Piping {
         };
         Some(Self {
             spec: agreed(&|pipe| spec_of(pipe).unwrap_or_default().into()),
-            heights: [0, 1].map(|end| agreed(&|pipe| shown(&height(pipe, end)))),
-            field_welds: agreed(&|pipe| pipe.value(FIELD_WELDS).as_ref().map(shown).unwrap_or_default()),
+            heights: [0, 1].map(|end| agreed(&|pipe| shown(&height(pipe, end))).unwrap_or_default()),
+            field_welds: agreed(&|pipe| pipe.value(FIELD_WELDS).as_ref().map(shown).unwrap_or_default())
+                .unwrap_or_default(),
             parts: stretches.take(MOST_LISTED).map(part).collect(),
         })
     }
@@ -82,12 +115,20 @@ impl Editor {
     pub(crate) fn set_spec(&mut self, host: &mut impl Host, typed: &str) -> bool {
         let (layout, name) = (host.layout(), tidied(typed));
         let value = if name.is_empty() { Value::Absent } else { Value::Text(name.into()) };
-        let pipes = self.selection.shapes(layout).into_iter().filter(|it| it.kind() == PIPE_KIND);
-        let pipes = pipes.filter(|it| value != Value::Absent || it.attribute(SPEC).is_some());
+        let pipes =
+            Vec::from_iter(self.selection.shapes(layout).into_iter().filter(|it| it.kind() == PIPE_KIND));
+        let ids = Vec::from_iter(pipes.iter().map(|it| it.id()));
+        let pipes = pipes.into_iter().filter(|it| value != Value::Absent || it.attribute(SPEC).is_some());
         let request = match layout.would_read(Reading::Specs) {
             true => Ok(Request::Set { values: pipes.map(|it| (term(it, SPEC), value.clone())).collect() }),
             false => Err("specs are not turned on in this layout: see Specifications in the menu".into()),
         };
-        self.commit_parsed(host, "Change specification", request)
+        let is_done = self.commit_parsed(host, "Change specification", request);
+        let pipes = ids.iter().filter_map(|&it| host.layout().shape_with(it));
+        let written = pipes.filter(|it| it.value(SPEC).unwrap_or(Value::Absent) == value).count();
+        if is_done && written < ids.len() {
+            self.trouble.remark = Some(tally("the specification", written, ids.len()));
+        }
+        is_done
     }
 }

@@ -73,7 +73,7 @@ export type Panel = { selected: number, names: Array<string>, system: string | n
 
 export type Pin = { thread: string, at: Point, comments: number, };
 
-export type Piping = { spec: string, heights: [string, string], fieldWelds: string, parts: Array<[string, string]>, };
+export type Piping = { spec: string | null, heights: [string, string], fieldWelds: string, parts: Array<[string, string]>, };
 
 export type PlacedHandle = { handle: Handle, at: Point, };
 
@@ -184,7 +184,7 @@ export type Calls = {
   place: [{ kind: Kind, from: Point, to: Point, system: string, }, boolean];
   route: [{ points: Array<Point>, }, Route];
   drawPipe: [{ points: Array<Point>, system: string, }, boolean];
-  /** The next `setValue` or `setGap` has seen only what the layout holds now. */
+  /** What is entered next has seen only what the layout holds now. */
   beginTyping: [{ shape: string | null, }, null];
   /** The same for the next `import`. */
   beginImport: [Record<symbol, never>, null];

@@ -24,6 +24,7 @@ use crate::search::{Completion, Found, Matches, matching, search};
 use crate::selection::{Marked, Mode};
 use crate::slope::typed_ties;
 use crate::turn::Turn;
+use crate::typing::Typing;
 use crate::{Editor, Host, freezes, plans};
 
 /// One thing to do or to find out.
@@ -184,17 +185,20 @@ calls! { |editor, host, layout|
         editor.draw_pipe(host, &points, &system);
 
     // Commands.
-    /// The next `setValue` or `setGap` has seen only what the layout holds now.
-    BeginTyping(shape: Option<String>) -> () = editor.history.begin_typing(layout, shape);
+    /// What is entered next has seen only what the layout holds now.
+    BeginTyping(shape: Option<String>) -> () = editor.typing = Typing::begun(layout, shape);
     /// The same for the next `import`.
     BeginImport() -> () = editor.history.importing = Some(layout.sight());
-    SetValue(shape: String, field: String, typed: String) -> bool = editor.type_value(host, &shape, &field, &typed);
+    SetValue(shape: String, field: String, typed: String) -> bool =
+        editor.entering_on(host, (&shape, &typed), |it, host, shape| it.type_value(host, shape, &field, &typed));
     AddAttribute(shape: String, field: String, typed: String) -> bool =
-        editor.add_attribute(host, &shape, &field, &typed);
-    SetAll(field: String, typed: String) -> bool = editor.set_all(host, &field, &typed);
+        editor.entering_new(host, (&shape, &typed), |it, host, shape| it.add_attribute(host, shape, &field, &typed));
+    SetAll(field: String, typed: String) -> bool =
+        editor.entering(host, &typed, |it, host| it.set_all(host, &field, &typed));
     /// Of the selected pipes' starts or ends, or of both.
-    SetHeight(last: Option<bool>, typed: String) -> bool = editor.set_height(host, last, &typed);
-    SetSpec(typed: String) -> bool = editor.set_spec(host, &typed);
+    SetHeight(last: Option<bool>, typed: String) -> bool =
+        editor.entering(host, &typed, |it, host| it.set_height(host, last, &typed));
+    SetSpec(typed: String) -> bool = editor.entering(host, &typed, |it, host| it.set_spec(host, &typed));
     AddRiser(typed: String) -> bool = editor.add_riser(host, &typed);
     Specs() -> crate::specs::Specs = crate::specs::Specs::of(layout);
     SetSystem(system: String) -> bool = editor.set_system(host, &system);
@@ -212,8 +216,12 @@ calls! { |editor, host, layout|
     Define(eq: String) -> bool = editor.define(host, &eq);
     AddCheck(rule: String) -> bool = editor.add_check(host, &rule);
     /// States a relation afresh, with the length that was typed if one was.
-    Restate(check: String, typed: Option<String>) -> bool = editor.restate(host, &check, typed.as_deref());
-    SetGap(constraint: String, typed: String) -> bool = editor.set_gap(host, &constraint, &typed);
+    Restate(check: String, typed: Option<String>) -> bool = match typed {
+        Some(typed) => editor.entering(host, &typed, |it, host| it.restate(host, &check, Some(&typed))),
+        None => editor.restate(host, &check, None),
+    };
+    SetGap(constraint: String, typed: String) -> bool =
+        editor.entering(host, &typed, |it, host| it.set_gap(host, &constraint, &typed));
     Remove(constraint: String) -> bool = editor.remove(host, constraint);
     DeclareOpen(attributes: Vec<String>) -> bool = editor.declare_open(host, &attributes);
     Undeclare(attribute: String) -> bool = editor.undeclare(host, attribute);

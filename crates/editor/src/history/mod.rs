@@ -7,6 +7,7 @@
 
 mod bring_back;
 mod frames;
+mod joints;
 mod known;
 mod renewals;
 mod revert;
@@ -17,7 +18,7 @@ mod trial;
 
 use std::collections::VecDeque;
 
-use loft_layout::{Gesture, Handle, Layout, Request, Role, ShapeView, Sight, Verdict, Writer};
+use loft_layout::{Gesture, Layout, Request, Role, ShapeView, Sight, Verdict, Writer};
 
 use self::known::KnownTies;
 pub use self::step::{Step, definition_of, shape_request};
@@ -40,11 +41,8 @@ pub struct History {
     /// How many steps have made an edit.
     serial: u64,
     known: KnownTies,
-    /// What had been seen when the user began to type over a value, and the same once they have entered it.
-    typing: Option<Sight>,
+    /// What had been seen when the user began what the open step enters.
     typed: Option<Sight>,
-    /// The shape that is being typed on, with the id that it showed at first.
-    pub typing_on: Option<(String, Handle)>,
     /// What had been seen when a file was sent to be imported.
     pub importing: Option<Sight>,
     /// What the user has been told a step would cost, which they accept by trying it again.
@@ -79,16 +77,6 @@ impl History {
     pub fn gesture(&self, role: Role) -> Gesture {
         let serial = self.open.as_ref().and_then(|it| it.serial).unwrap_or(self.serial + 1);
         Gesture { number: serial as u32, role }
-    }
-
-    /// A box shows no news while it is typed in, so what is entered has seen no more than this.
-    pub fn begin_typing(&mut self, layout: &Layout, shape: Option<String>) {
-        self.typing_on = shape.and_then(|name| layout.shape(&name).map(|it| (name, it.handle())));
-        self.typing = Some(layout.sight());
-    }
-
-    pub fn end_typing(&mut self) -> Option<Sight> {
-        self.typing.take()
     }
 
     /// Says what the next step was typed in sight of.

@@ -4,7 +4,8 @@
 //!   the same ones sources again, with the same values.
 //! - Otherwise it brings back what values it can, unless the step is rigid. Nor does it take back a part of a replacement,
 //!   which could leave neither the old constraints nor the new.
-//! - Either way it moves no other source, and nothing that a colleague has since chosen or tied.
+//! - Either way it moves no other source, and nothing that a colleague has since chosen or tied. Nor does it take a height
+//!   away from what they have since joined to it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -191,11 +192,20 @@ impl Editor {
 
     /// The edit that takes back as much of a step as can be, which may be empty, and what it leaves out.
     pub(super) fn reverse(&self, host: &mut impl Host, step: &Step) -> Result<(Request, Reversal), Refusal> {
-        let (mut held, mut may_be_exact) = (Held::default(), true);
+        let (mut held, mut may_be_exact, mut stranded) = (Held::default(), true, Vec::<String>::new());
         let forerunners = self.history.known.gone_since(host.layout(), step);
         loop {
             let case = self.case(host, step, &forerunners);
             let mut reversal = case.reversal(&held);
+            let parted = case.parted_by(&reversal);
+            if !parted.is_empty() {
+                // The heights of a step go back together, or other joints would part.
+                held.attributes.extend(case.heights_in(&reversal).map(|(attribute, _)| attribute.name()));
+                may_be_exact = false;
+                stranded.extend(parted);
+                continue;
+            }
+            reversal.left.splice(..0, stranded.iter().map(|it| (it.clone(), Deed::Changed)));
             let swaps_ties = step.is_replacement() && !reversal.requests.is_empty();
             if (step.is_rigid || swaps_ties) && !reversal.left.is_empty() {
                 return Ok((

@@ -29,18 +29,23 @@ impl Desk {
         desk
     }
 
-    fn draw(&mut self, points: &[[i64; 2]]) -> Vec<String> {
+    pub fn draw(&mut self, points: &[[i64; 2]]) -> Vec<String> {
         assert_eq!(self.call("drawPipe", json!({"points": points})), true);
         self.selected()
     }
 
-    fn lift(&mut self, pipe: &str, last: Option<bool>, height: &str) {
+    pub fn lift(&mut self, pipe: &str, last: Option<bool>, height: &str) {
         self.select(&[pipe]);
-        assert_eq!(self.call("setHeight", json!({"last": last, "typed": height})), true);
+        assert_eq!(
+            self.call("setHeight", json!({"last": last, "typed": height})),
+            true,
+            "{}",
+            self.problem()
+        );
     }
 
     /// Each pipe's two heights, oldest first.
-    fn heights(&self) -> Vec<[i64; 2]> {
+    pub fn heights(&self) -> Vec<[i64; 2]> {
         let height = |pipe: &str, field| match self.host.layout.shape(pipe).unwrap().value(field) {
             Some(loft_layout::Value::Number(height)) => height / 1000,
             _ => 0,
@@ -49,7 +54,7 @@ impl Desk {
     }
 
     /// All but its free ends.
-    fn troubles(&self) -> Vec<String> {
+    pub fn troubles(&self) -> Vec<String> {
         let problems = self.host.layout.problems().into_iter().map(|it| it.message);
         problems.filter(|it| !it.contains("has an open end")).collect()
     }

@@ -240,3 +240,63 @@ fn a_long_run_forgets_its_old_work_but_for_what_is_lost() {
     ann.host.lost.forget_before(1_000, |_| false);
     assert_eq!(ann.host.lost.held(), 0);
 }
+
+#[test]
+fn every_box_for_pipes_has_seen_only_what_it_showed() {
+    let boxes = [
+        ("setHeight", json!({}), "P.z1"),
+        ("setHeight", json!({"last": true}), "P.z2"),
+        ("setSpec", json!({}), "P.spec"),
+        ("setValue", json!({"shape": "P", "field": "field_welds"}), "P.field_welds"),
+        ("setValue", json!({"shape": "P", "field": "length"}), "P.x2"),
+        ("setAll", json!({"field": "Length"}), "P.x2"),
+        ("setAll", json!({"field": "Height"}), "P.z1"),
+    ];
+    for (op, args, lost) in boxes {
+        let pipe = r#"{"shape":"P","kind":"pipe","x2":900,"z1":1,"z2":1,"spec":"S","field_welds":"9"}"#;
+        let mut ana = Desk::new(&[pipe]);
+        let mut ben = ana.colleague();
+        ben.host.now_us = 1_000;
+        let enter = |desk: &mut Desk, typed: &str| {
+            let mut args = args.clone();
+            args["typed"] = typed.into();
+            desk.select(&["P"]);
+            desk.call(op, args) == true
+        };
+        for (is_unseen, [hers, his]) in [(true, ["100", "200"]), (false, ["300", "400"])] {
+            ben.call("beginTyping", json!({"shape": "P"}));
+            // A refusal ends the typing too.
+            assert!(is_unseen || ben.call("setHeight", json!({"typed": "high"})) == false);
+            assert!(enter(&mut ana, hers));
+            ana.exchange(&mut ben);
+            assert!(enter(&mut ben, his));
+            ana.exchange(&mut ben);
+            assert_eq!(ana.told().contains(&lost.into()), is_unseen, "{op} {args}");
+        }
+        ben.call("beginTyping", json!({"shape": "P"}));
+        ana.run("delete");
+        ana.exchange(&mut ben);
+        assert!(!enter(&mut ben, "500"));
+        assert!(ben.problem().to_string().contains("deleted P while you were typing “500”"), "{op} {args}");
+    }
+}
+
+#[test]
+fn a_gap_is_not_typed_over_a_bound_that_has_changed_meanwhile() {
+    for eq in ["B.x >= A.right + 50", "B.x <= C.x - 50"] {
+        let (mut ana, mut ben) = pair(&[]);
+        assert!(ana.define(eq));
+        ana.exchange(&mut ben);
+        let enter = |desk: &mut Desk, typed: &str| {
+            desk.select(&["B"]);
+            let check = desk.run("panel")["shape"]["constraints"][0]["check"].take();
+            desk.call("restate", json!({"check": check, "typed": typed}))
+        };
+        ben.run("beginTyping");
+        assert_eq!(enter(&mut ana, "100"), true);
+        ana.exchange(&mut ben);
+        assert_eq!(enter(&mut ben, "60"), false, "{eq}");
+        assert!(ben.problem().to_string().contains("changed this gap while you were typing"));
+        assert_eq!(enter(&mut ben, "60"), true);
+    }
+}

@@ -17,6 +17,7 @@ mod heights;
 mod history;
 mod joints;
 mod landing;
+mod lifts;
 mod losses;
 mod making;
 mod monkey;

@@ -10,11 +10,15 @@ import { call } from "../worker";
 /** Answers with the thread's id, unless it is refused, which the user is told. */
 export async function act(act: Act): Promise<string | null> {
   const user = { name: me.name, isAdministrator: me.role === "administrator" };
-  const isStale = "text" in act && act.text.includes("@") && !(await refreshKnown());
-  const answer = await call("comment", { user, act, people: known.people });
+  const attempt = (people: string[] | null) => call("comment", { user, act, people });
+  // No comment waits for a server, unless its mention is of nobody that this tab has heard of.
+  let [answer, isStale] = [await attempt(known.people), false];
+  if ("refusal" in answer && "text" in act && act.text.includes("@")) {
+    isStale = !(await refreshKnown());
+    if (!isStale) answer = await attempt(known.people);
+  }
   if ("thread" in answer) return answer.thread;
-  // Somebody may have been given a role since this tab last heard.
-  const anyway = isStale ? await call("comment", { user, act, people: null }) : answer;
+  const anyway = isStale ? await attempt(null) : answer;
   const text =
     "thread" in anyway ? `The comment stands, but check its mention. ${answer.refusal}` : anyway.refusal;
   toast({ key: "comment", tone: "warning", text });

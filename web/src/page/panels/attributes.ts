@@ -43,7 +43,7 @@ function row(shape: () => string, attribute: Attribute, explain: (attribute: str
   const { input, show } = field(
     options,
     (typed) => call("setValue", { shape: shape(), field: attribute.field, typed }),
-    () => beginTyping(shape()),
+    shape,
   );
   const mark = iconButton("source", "", () => explain(fullName), { testid: `why-${attribute.field}` });
   const wide = attribute.text || name.length > 2;

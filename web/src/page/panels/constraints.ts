@@ -6,7 +6,7 @@ import { canEdit } from "../access/session";
 import { h, whenChanged } from "../dom";
 import { type Icon, icon, iconButton } from "../icons";
 import { call, latest, on } from "../worker";
-import { beginTyping, field } from "./field";
+import { field } from "./field";
 
 const ICONS: Record<Family, Icon> = {
   lock: "lock",
@@ -58,11 +58,8 @@ function keyOf({ name, check }: Constraint): string {
 /** Adds a function to `rows` that shows the constraint's latest words and gap. */
 function row(constraint: Constraint, rows: Map<string, (latest: Constraint) => void>): HTMLElement {
   const { name, family, pending, gap, check } = constraint;
-  const gapField = field(
-    { testid: "constraint-gap", "aria-label": "Gap in millimetres" },
-    (typed) =>
-      check === null ? call("setGap", { constraint: name, typed }) : call("restate", { check, typed }),
-    beginTyping,
+  const gapField = field({ testid: "constraint-gap", "aria-label": "Gap in millimetres" }, (typed) =>
+    check === null ? call("setGap", { constraint: name, typed }) : call("restate", { check, typed }),
   );
   const text = h("div", {});
   const showWords = whenChanged(text, words);

@@ -11,15 +11,26 @@ export const beginTyping = (shape?: string) => call("beginTyping", { shape: shap
 /** Stands for a line break, which a box would drop. */
 const BREAK = "↵";
 
-/** Enter or leaving it commits what was typed, and Escape takes it back. News never overwrites typing, from `begin` on. */
-export function field(options: Options, commit: (typed: string) => unknown, begin?: () => unknown) {
-  let [value, edited, hasBreaks, isAway] = ["", false, false, false];
+/**
+ * Enter or leaving it commits what was typed, and Escape takes it back. It shows no news from the first key on, or from
+ * `begin`. `shape` gives the id of the shape that it is about.
+ */
+export function field(
+  options: Options,
+  commit: (typed: string) => unknown,
+  shape?: () => string | undefined,
+) {
+  let [value, edited, hasBegun, hasBreaks, isAway] = ["", false, false, false, false];
+  const begin = () => {
+    if (!hasBegun) void beginTyping(shape?.());
+    hasBegun = true;
+  };
   const finish = () => {
     const typed = input.value;
     // What is committed comes back as news, unless it is refused.
     input.value = value;
     if (edited && typed !== value) commit(hasBreaks ? typed.replaceAll(BREAK, "\n") : typed);
-    edited = false;
+    edited = hasBegun = false;
     delete input.dataset.edited;
   };
   const keydown = (event: KeyboardEvent) => {
@@ -28,7 +39,7 @@ export function field(options: Options, commit: (typed: string) => unknown, begi
   };
   const on = {
     input: () => {
-      if (!edited) begin?.();
+      begin();
       edited = true;
       input.dataset.edited = "";
     },
@@ -52,6 +63,7 @@ export function field(options: Options, commit: (typed: string) => unknown, begi
   });
   return {
     input,
+    begin,
     show(latest: string): void {
       value = latest.replace(/\r\n?|\n/g, BREAK);
       hasBreaks = value !== latest || (edited && hasBreaks);

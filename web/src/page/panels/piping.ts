@@ -6,20 +6,24 @@ import { h, whenChanged } from "../dom";
 import { call, on } from "../worker";
 import { field } from "./field";
 
-function box(name: string, testid: string, placeholder: string, commit: (typed: string) => unknown) {
-  const { input, show } = field({ testid, placeholder }, commit);
-  return { element: h("div", { class: "field wide" }, h("label", {}, h("span", {}, name), input)), show };
-}
-
 export function pipingSection(): HTMLElement {
+  /** The selected pipe, if nothing else is. */
+  let pipe: string | undefined;
+  function box(name: string, testid: string, placeholder: string, commit: (typed: string) => unknown) {
+    const { input, show } = field({ testid, placeholder }, commit, () => pipe);
+    const element = h("div", { class: "field wide" }, h("label", {}, h("span", {}, name), input));
+    return { element, input, show };
+  }
   const height = (name: string, testid: string, last: boolean | null) =>
     box(name, testid, "mixed", (typed) => call("setHeight", { last, typed }));
   const spec = box("Specification", "piping-spec", "none", (typed) => call("setSpec", { typed }));
   const whole = height("Height", "piping-height", null);
   const ends = [height("At its start", "piping-start", false), height("At its end", "piping-end", true)];
-  let pipe = "";
-  const welds = box("Field welds at", "piping-welds", "1200; -300", (typed) =>
-    call("setValue", { shape: pipe, field: "field_welds", typed }),
+  const welds = box(
+    "Field welds at",
+    "piping-welds",
+    "1200; -300",
+    (typed) => pipe && call("setValue", { shape: pipe, field: "field_welds", typed }),
   );
   const to = h("input", {
     placeholder: "To the height",
@@ -59,11 +63,12 @@ export function pipingSection(): HTMLElement {
     section.hidden = !piping;
     if (!piping) return;
     const [start, end] = piping.heights;
-    spec.show(piping.spec);
+    spec.show(piping.spec ?? "");
+    spec.input.placeholder = piping.spec === null ? "mixed" : "none";
     whole.show(start === end ? start : "");
     for (const [at, it] of ends.entries()) it.show(piping.heights[at]);
     for (const element of [riser, ...ends.map((it) => it.element)]) element.hidden = selected > 1;
-    pipe = names[0];
+    pipe = selected === 1 ? names[0] : undefined;
     welds.show(piping.fieldWelds);
     welds.element.hidden = selected > 1 || !piping.spec;
     showParts(piping.parts);

@@ -4,7 +4,7 @@ import { canvas } from "../canvas";
 import { looksAway } from "../dom";
 import { releaseKeys } from "../typeahead";
 import { begunHere, call, on } from "../worker";
-import { beginTyping, field } from "./field";
+import { field } from "./field";
 
 export function listenToPrompts(): void {
   on("prompt", (prompt) => {
@@ -19,9 +19,9 @@ export function listenToPrompts(): void {
         ? call("setValue", { shape: prompt.shape, field: "label", typed })
         : call("setGap", { constraint: prompt.constraint, typed }),
     );
-    const { input, show } = field(options, commit);
+    const { input, show, begin } = field(options, commit, () => (isLabel ? prompt.shape : undefined));
     show(prompt.value);
-    void beginTyping(isLabel ? prompt.shape : undefined);
+    begin();
     // Half of its greatest width, so that it stays on the page as it grows.
     const margin = isLabel ? 215 : 60;
     input.style.left = `${Math.min(Math.max(prompt.at[0], margin), innerWidth - margin)}px`;
