@@ -37,7 +37,7 @@ The browser keeps the two hosts' storage apart, so A's page holds the same in bo
 
 Only a visit between the hosts tells the histories apart. So the page says which hosts it has reached, and visits a node's once that answers.
 
-This holds only if the browser could never reach both hosts at once. We first claimed that a visit at each sign-in would miss the same hosts, and a second reader showed that it need not. If A answered when Kari signed in, B's page could have left a slip for her there, even from behind a proxy. It now does, and [what is left](bugs/signing-out-at-every-address.md#what-is-left) is a known issue.
+This holds only if the browser could never reach both hosts at once. We first claimed that a visit at each sign-in would miss the same hosts, and a second reader showed that it need not. If A answered when Kari signed in, B's page could have left a slip for her there, even from behind a proxy. It now does, and that [works both ways](bugs/signing-out-at-every-address.md#word-that-works-both-ways).
 
 ## An edit from beyond the reach
 

@@ -78,11 +78,27 @@ The page that signs out knows nothing of them. So a new sign-in visits each unre
 
 **Tests.** "a sign-out at a node ends somebody else's sign-in at a host that no node knows", and the same "at another such host".
 
+## Word that works both ways
+
+**Found by** a model that read this page. Both were known.
+
+**How it showed.** Word went one way, from a page that loads to a node's host. So Ann's sign-out at a proxy missed Kari at a node that was down. And any program in that node's domain could read the cookie, and sign its user out.
+
+| option | verdict |
+|---|---|
+| Link the hosts' ids in the register | Each sign-in would need the arbiter, and a viewer could fill the register |
+| A cookie for one host | Every host would need a visit, a proxy in the nodes' domain would lose the word, and other ports could still read it |
+| **A sign-out that misses a host hands in the word that it left there** | Chosen. The account already remembers the last 32 that were handed in. A page that holds word asks about it as it loads, and signs its host out |
+| **Word counts only beside the slip of whoever signs out** | Chosen. It is signed apart from slips, so it cannot stand for one |
+
+**Tests.** "a sign-out at a host that no node knows ends somebody else's sign-in at a host that is down", which was expected to fail, and `word_signs_nobody_out_without_a_users_slip`.
+
+**Cost.** A page that holds word waits for one more request, for up to 0.5 s. It takes level 9.
+
+**Met on the way.** One run signed out the user's other browser. A slip is first kept with only the hosts that the cookie reaches, and the page's timer can hand that in before the other hosts have answered. Such a draft now waits 10 s. That was the cause by reading: the run did not repeat.
+
 ## What is left
 
-Word goes one way, from a page that loads to a node's host. So Ann's sign-out at A misses Kari at B if B and every host that has her word are out of reach, until one of them is back, and:
-
-- A is a proxy, which B's page does not know, or
-- A was down whenever Kari's page loaded.
-
-If the browser reached A and B together at some other time, as when Ann signed in, a link both ways would have covered that. This is a known issue, and the register's link above is the likeliest fix. If it never did, [no fix removes it](../limits-that-no-fix-removes.md#a-sign-out-and-a-host-that-it-cannot-visit).
+- Kari's token at the missed host is forgotten as its page loads, as after the cookie of a sign-out. The cluster does not end it.
+- A user of the cluster who also runs a program in that domain can still use word, once.
+- If the two hosts never answered this browser together, [no fix reaches her](../limits-that-no-fix-removes.md#a-sign-out-and-a-host-that-it-cannot-visit).

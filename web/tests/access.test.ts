@@ -390,6 +390,10 @@ for (const [where, host] of [
       await openAs(bob, pageAt(cluster, 1), token);
       const other = await openTab(0, `${missed}#secret=${token}&${VIEW}`);
       await other.page.goto("about:blank");
+      const [word] = (await ann.page.context().cookies()).filter(({ name }) => name.startsWith("loft-word-"));
+      const headers = { authorization: `Bearer ${word.value}`, "content-type": "application/json" };
+      const alone = { method: "POST", headers, body: '{"reached":[]}' };
+      assert.equal((await fetch(`${pageAt(cluster, 0)}sign-out/slip`, alone)).status, 401);
       await openAs(
         ann,
         pageAt(cluster, 2).replace("127.0.0.1", host),
@@ -452,7 +456,6 @@ scenario(
   },
 );
 
-// This is a known issue, so it is expected to fail.
 scenario(
   "a sign-out at a host that no node knows ends somebody else's sign-in at a host that is down",
   { layout, people: 1 },
@@ -471,9 +474,11 @@ scenario(
     await (await cluster.native(1)).digest();
     await kari.page.context().unroute(isThere);
     await kari.page.goto(pageAt(cluster, 1));
-    await kari.the("secret").or(kari.the("me")).waitFor();
-    const isSignedOut = await kari.the("secret").isVisible();
-    assert.throws(() => assert(isSignedOut, "Kari is still signed in"), /still signed in/);
+    await kari.the("secret").waitFor();
+    await openAs(kari, pageAt(cluster, 1), await loft(cluster, "token", "create", "Kari"));
+    await kari.page.reload();
+    await kari.opened();
+    await kari.says("me", /Kari/);
     await kari.page.close();
   },
 );

@@ -4,9 +4,13 @@
 //!
 //! A browser that cannot tell the cluster must forget its token all the same. So it holds a **slip**, which is good for nothing but
 //! one sign-out, and hands that in when it can.
+//!
+//! **Word** of a sign-in is left in a cookie at other hosts, where other programs can read it. So it counts as a slip only
+//! beside a slip of whoever signs out. A host that has it can also ask whether it has been handed in, and then signs out too.
 
 use std::collections::{BTreeMap, VecDeque};
 
+use loft_wire::revocation::USER_REMOVED;
 use loft_wire::{Author, Claims, Role, StoredAt};
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +20,9 @@ use crate::{Denied, Gate, User, Users};
 const MAX_HOSTS: usize = 128;
 /// So many of a user's slips are remembered as handed in.
 const MAX_SPENT: usize = 32;
+/// What word starts with, and what joins a slip to it.
+const WORD: &str = "word.";
+const BESIDE: char = '~';
 
 /// Like the secret, the token that stands for it does not expire.
 const FOR_THE_SECRET: Claims = Claims {
@@ -42,31 +49,59 @@ pub(crate) struct SignOuts {
 pub struct Slip {
     claims: Claims,
     number: u32,
+    /// Whether its sign-in has yet to end.
+    is_live: bool,
 }
 
 impl Gate {
     /// Signs a slip for a user's browser. `number` is random.
     pub fn issue_slip(&self, user: &User, number: u32) -> String {
-        self.sign_slip(&Slip { claims: claims_of(user), number })
+        self.sign(format_args!("{number}.{}", claims_of(user)))
     }
 
-    /// Checks one. It is good for as long as the token that its user gave the browser.
+    /// The same for word.
+    pub fn issue_word(&self, user: &User, number: u32) -> String {
+        self.sign(format_args!("{WORD}{number}.{}", claims_of(user)))
+    }
+
+    /// Checks a slip, which is good for as long as the token that its user gave the browser, or word with any user's slip.
     pub fn read_slip(&self, text: &str) -> Result<Slip, Denied> {
-        let read = |(number, token): (&str, &str)| {
-            Some(Slip { number: number.parse().ok()?, claims: Claims::read(token)?.0 })
+        let is_live = |claims: Claims| match claims.author {
+            Author::SECRET => Ok(()),
+            _ => self.judge(Claims { stored: None, ..claims }, self.date_and_doubt_us()).map(drop),
         };
-        let is_signed =
-            |it: &Slip| blake3::hash(self.sign_slip(it).as_bytes()) == blake3::hash(text.as_bytes());
-        let slip = text.split_once('.').and_then(read).filter(is_signed);
-        let slip = slip.ok_or(Denied::SignIn("the slip is damaged, or is another cluster's"))?;
-        if slip.claims.author != Author::SECRET {
-            self.judge(Claims { stored: None, ..slip.claims }, self.date_and_doubt_us())?;
+        let Some((word, own)) = text.split_once(BESIDE) else {
+            let slip = self.read_signed("", text)?;
+            return is_live(slip.claims).map(|()| slip);
+        };
+        let (word, own) = (self.read_signed(WORD, word)?, self.read_signed("", own)?);
+        // Its own sign-in has just been ended.
+        if let Err(removed @ Denied::SignIn(USER_REMOVED)) = is_live(own.claims) {
+            return Err(removed);
         }
-        Ok(slip)
+        match is_live(word.claims) {
+            Ok(()) => Ok(word),
+            Err(Denied::SignIn(_)) => Ok(Slip { is_live: false, ..word }),
+            Err(unknown) => Err(unknown),
+        }
     }
 
-    fn sign_slip(&self, Slip { claims, number }: &Slip) -> String {
-        self.sign(format_args!("{number}.{claims}"))
+    /// Whether some word has been handed in.
+    pub fn is_spent(&self, word: &str) -> Result<bool, Denied> {
+        let Slip { claims, number, .. } = self.read_signed(WORD, word)?;
+        Ok(self.directory().sign_outs(claims.author).is_some_and(|it| it.spent.contains(&number)))
+    }
+
+    fn read_signed(&self, kind: &str, text: &str) -> Result<Slip, Denied> {
+        let read = |(number, token): (&str, &str)| {
+            Some(Slip { number: number.parse().ok()?, claims: Claims::read(token)?.0, is_live: true })
+        };
+        let is_signed = |Slip { claims, number, .. }: &Slip| {
+            let signed = self.sign(format_args!("{kind}{number}.{claims}"));
+            blake3::hash(signed.as_bytes()) == blake3::hash(text.as_bytes())
+        };
+        let slip = text.strip_prefix(kind).and_then(|it| it.split_once('.')).and_then(read).filter(is_signed);
+        slip.ok_or(Denied::SignIn("the slip is damaged, or is another cluster's"))
     }
 }
 
@@ -76,7 +111,7 @@ fn claims_of(user: &User) -> Claims {
 
 impl SignOuts {
     pub fn is_empty(&self) -> bool {
-        self.count == 0
+        self.count == 0 && self.spent.is_empty()
     }
 
     /// Whether one since a token was stored has missed its host.
@@ -104,10 +139,7 @@ impl Users {
     /// The claims for a page at a host to store, unless it has them. One that it has stored already is older than any sign-out.
     pub fn to_store(&self, user: &User, host: &str, is_new: bool) -> Option<Claims> {
         let claims = &claims_of(user);
-        let sign_outs = match claims.author {
-            Author::SECRET => &self.secret_sign_outs,
-            author => &self.accounts.get(&author)?.sign_outs,
-        };
+        let sign_outs = self.sign_outs(claims.author)?;
         let (host, count) = (hash_of(host), sign_outs.count);
         let stored = Some(StoredAt { host, sign_outs: if is_new { count } else { 0 } });
         claims.stored.is_none_or(|it| it.host != host).then_some(Claims { stored, ..*claims })
@@ -122,17 +154,27 @@ impl Users {
     }
 
     /// Makes the sign-out that a slip stands for, unless it has been handed in before.
-    pub fn hand_in(&mut self, Slip { claims, number }: &Slip, reached: &[String], now_s: u64) {
+    pub fn hand_in(&mut self, Slip { claims, number, is_live }: &Slip, reached: &[String], now_s: u64) {
         let spent = &mut self.sign_outs_of(claims.author).spent;
         if spent.contains(number) {
             return;
         }
         spent.push_front(*number);
         spent.truncate(MAX_SPENT);
+        if !is_live {
+            return;
+        }
         if claims.author != Author::SECRET {
             self.sign_out(claims, now_s);
         }
         self.end_stored_tokens(claims.author, reached);
+    }
+
+    fn sign_outs(&self, author: Author) -> Option<&SignOuts> {
+        match author {
+            Author::SECRET => Some(&self.secret_sign_outs),
+            _ => Some(&self.accounts.get(&author)?.sign_outs),
+        }
     }
 
     fn sign_outs_of(&mut self, author: Author) -> &mut SignOuts {
@@ -202,6 +244,33 @@ mod tests {
             assert!(gate.admit(&at_b, "main").is_err());
         }
         assert!(gate.admit_claims(ann).is_err(), "a sign-in through the provider is revoked");
+    }
+
+    #[test]
+    fn word_signs_nobody_out_without_a_users_slip() {
+        let (gate, mut users) = (Gate::new(&serde_json::from_str(CLUSTER).unwrap()), Users::default());
+        gate.set_date(0, 0);
+        let [ann, bob, eve] = [("ann", 1), ("bob", 2), ("eve", 3)].map(|(name, id)| {
+            users.add(name, Role::Editor).unwrap();
+            users.sign_in(name, 0, 1_000, id).unwrap()
+        });
+        users.sign_out(&bob, 0);
+        users.apply(&crate::Change::RemoveUser { user: "eve".into() }, 0, 0).unwrap();
+        gate.learn(1, users.clone());
+        let [word, later] = [7, 8].map(|number| gate.issue_word(&showing(ann), number));
+        let [bobs, eves] = [bob, eve].map(|it| gate.issue_slip(&showing(it), 9));
+        let bare = &word[WORD.len()..];
+        for wrong in
+            [&word, bare, &format!("{word}~{word}"), &format!("{word}~{bare}"), &format!("{word}~{eves}")]
+        {
+            assert!(gate.read_slip(wrong).is_err() && gate.admit(wrong, "main").is_err(), "{wrong}");
+        }
+        for (version, word) in [(2, word), (3, later)] {
+            assert_eq!(gate.is_spent(&word), Ok(false));
+            users.hand_in(&gate.read_slip(&format!("{word}~{bobs}")).unwrap(), &[], 0);
+            gate.learn(version, users.clone());
+            assert!(gate.is_spent(&word) == Ok(true) && gate.admit_claims(ann).is_err());
+        }
     }
 
     #[test]

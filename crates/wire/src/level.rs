@@ -44,6 +44,8 @@ impl Level {
     pub const MERGED_DEPOSITS: Self = Self(8);
     /// The first at which a sign-in that came with no refresh token has a grant.
     pub const GRANTS_FOR_ALL: Self = Self(9);
+    /// The first at which word of a sign-in is no slip.
+    pub const SEALED_WORD: Self = Self(9);
     /// The first at which a copy is told whether its user only views. That goes by its program, since it concerns only its connection.
     pub const VIEWING: Self = Self(9);
     /// The first at which a cut keeps what its edits replaced, however many they are. Stored cuts can be older.

@@ -33,7 +33,7 @@ function fragment(): URLSearchParams {
 
 /** The secret, invitation, sign-out or word of a sign-in that the address holds, if any, which it then no longer does. */
 export function takeFromAddress(
-  name: "secret" | "invitation" | "signed-out" | "reached" | "word",
+  name: "secret" | "invitation" | "signed-out" | "reached" | "by" | "word",
 ): string | null {
   const rest = fragment();
   const given = rest.get(name);

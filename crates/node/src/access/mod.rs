@@ -46,6 +46,7 @@ pub fn routes() -> Router<Arc<Node>> {
         .route("/layouts/{layout}/sign-in/finish", post(sign_in::finish))
         .route("/layouts/{layout}/sign-out", post(sign_in::sign_out))
         .route("/layouts/{layout}/sign-out/slip", post(sign_in::hand_in))
+        .route("/layouts/{layout}/sign-out/word", post(sign_in::is_spent))
         .route_layer((Extension(AnyLayout), from_fn(body::read_first)))
 }
 
@@ -127,6 +128,8 @@ pub async fn nodes(
     let token = user.claims.map(|claims| node.gate.issue(&Claims { role: user.copy_role(), ..claims }).token);
     let has_slips = crate::level::known(&node) >= Level::BROWSER_TOKENS && headers.contains_key(PAGE_HOST);
     let slip = has_slips.then(|| node.gate.issue_slip(&user, rand::random()));
+    let has_word = slip.is_some() && crate::level::known(&node) >= Level::SEALED_WORD;
+    let word = has_word.then(|| node.gate.issue_word(&user, rand::random()));
     let user = json!({"name": user.name, "number": user.author, "role": user.copy_role(), "may_comment": !user.is_archived, "token": token, "expires_s": user.claims.map(|it| it.expires_s)});
     let (cluster, may_keep) = (&node.cluster.cluster, !node.gate.directory().forbids_stored_copies);
     let mut welcome = json!({"cluster": cluster, "layout": node.cluster.layout, "node": node.name(), "nodes": nodes, "user": user, "may_keep": may_keep, "people": node.gate.people()});
@@ -141,6 +144,9 @@ pub async fn nodes(
     }
     if let Some(slip) = slip {
         welcome["slip"] = json!(slip);
+    }
+    if let Some(word) = word {
+        welcome["word"] = json!(word);
     }
     Ok(Json(welcome))
 }

@@ -132,3 +132,9 @@ pub async fn hand_in(
     super::spreading::spread(&node).await;
     Ok(())
 }
+
+/// Whether the browser that left some word at a host has signed out since.
+pub async fn is_spent(State(node): State<Arc<Node>>, headers: HeaderMap) -> Result<Json<bool>, Denied> {
+    node.gate.certainty().await_news(Certainty::PATIENCE).await?;
+    node.gate.is_spent(bearer(&headers)?).map(Json)
+}

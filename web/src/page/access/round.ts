@@ -6,11 +6,11 @@
 
 import type { Node } from "../../model/messages";
 import { firstLayout, ownPath, takeFromAddress } from "../address";
-import { chooseSecret, noteTold, settleSecrets, toldHosts } from "./secret";
+import { chooseSecret, noteTold, settleSecrets, told } from "./secret";
 import type { Welcome } from "./session";
 import { noteSignOut, settleSignOuts } from "./sign-outs";
 import { handInSlips } from "./slips";
-import { followWord, noteWord, type Word } from "./word";
+import { followSpentWord, followWord, noteWord, type Word } from "./word";
 
 /** The pages that are still to be visited. */
 const ROUND = "loft/sign-out-round";
@@ -18,6 +18,8 @@ const ROUND = "loft/sign-out-round";
 const OWED = `loft/${firstLayout}/visit/`;
 /** The hosts that the last sign-out here has reached. */
 const REACHED = `loft/${firstLayout}/reached`;
+/** The slip of whoever made it. */
+const OWN_SLIP = `loft/${firstLayout}/signed-out-by`;
 /** The pages at which this tab is to leave word. */
 const WORD_ROUND = "loft/word-round";
 const PATIENCE_MS = 2000;
@@ -52,7 +54,10 @@ export async function hostsInReach(nodes: Node[]): Promise<string[]> {
 }
 
 /** For the pages that the round visits, which follow the word that they have. */
-export const noteReached = (hosts: string[]) => localStorage.setItem(REACHED, hosts.join());
+export function noteReached(hosts: string[], ownSlip: string): void {
+  localStorage.setItem(REACHED, hosts.join());
+  localStorage.setItem(OWN_SLIP, ownSlip);
+}
 
 /** Leaves the round for this tab's next load. */
 export function planRound(cluster: string, nodes: Node[]): void {
@@ -88,13 +93,14 @@ export async function goRound(): Promise<boolean> {
     noteSignOut(cluster);
     chooseSecret();
     const reached = takeFromAddress("reached")?.split(",") ?? [];
-    followWord(cluster, [location.hostname, ...reached], ["sign-out/slip"]);
+    followWord(cluster, takeFromAddress("by") ?? "", [location.hostname, ...reached], ["sign-out/slip"]);
     await Promise.all([settleSignOuts(), settleSecrets(), handInSlips()]);
   }
   if (cluster !== null || word !== null) {
     history.back();
     return history.length > 1;
   }
+  await followSpentWord();
   const planned: string[] = JSON.parse(sessionStorage.getItem(ROUND) ?? "[]");
   const [next, ...rest] = await answering(owedPages().filter((page) => planned.includes(page)));
   sessionStorage.removeItem(ROUND);
@@ -102,23 +108,25 @@ export async function goRound(): Promise<boolean> {
   sessionStorage.setItem(ROUND, JSON.stringify(rest));
   for (const page of owedPages())
     if (isRelated(hostOf(page), hostOf(next))) localStorage.removeItem(OWED + page);
-  return visit(`${next}&${new URLSearchParams({ reached: localStorage.getItem(REACHED) ?? "" })}`);
+  const [reached, by] = [REACHED, OWN_SLIP].map((key) => localStorage.getItem(key) ?? "");
+  return visit(`${next}&${new URLSearchParams({ reached, by })}`);
 }
 
 /**
  * Leaves word at the next host that has none of this tab's sign-in, and says whether the tab is leaving. Only a new sign-in waits
  * to hear which answer. One that answers later is visited at the tab's next load.
  */
-export async function leaveWord({ cluster, nodes, user, slip }: Welcome): Promise<boolean> {
-  const told = toldHosts();
-  const lacksWord = (page: string) => !told?.some((host) => isRelated(hostOf(page), host));
+export async function leaveWord({ cluster, nodes, user, ...welcome }: Welcome): Promise<boolean> {
+  const earlier = told();
+  const slip = earlier?.word ?? welcome.word ?? welcome.slip;
+  const lacksWord = (page: string) => !earlier?.hosts.some((host) => isRelated(hostOf(page), host));
   const pages = unrelatedPages(nodes).map(String).filter(lacksWord);
   const planned: string[] = JSON.parse(sessionStorage.getItem(WORD_ROUND) ?? "[]");
   sessionStorage.removeItem(WORD_ROUND);
   if (!slip || pages.length === 0) return false;
   const plan = (pages: string[]) => sessionStorage.setItem(WORD_ROUND, JSON.stringify(pages));
-  const [next, ...rest] = await answering(pages.filter((page) => !told || planned.includes(page)));
-  noteTold([...(told ?? []), ...(next === undefined ? [] : [hostOf(next)])]);
+  const [next, ...rest] = await answering(pages.filter((page) => !earlier || planned.includes(page)));
+  noteTold({ hosts: [...(earlier?.hosts ?? []), ...(next === undefined ? [] : [hostOf(next)])], word: slip });
   if (next === undefined) {
     void answering(pages).then(plan);
     return false;

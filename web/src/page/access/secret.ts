@@ -91,14 +91,21 @@ export function slipFor(stored: string): string | undefined {
 
 const keyOfTold = () => `${keyOfUser()}/told`;
 
-/** The hosts that have word of the chosen secret, or nothing before the first try. */
-export function toldHosts(): string[] | undefined {
-  const { print, hosts } = JSON.parse(localStorage.getItem(keyOfTold()) ?? "{}");
-  return print === printOf(chosen) ? hosts : undefined;
+/** Some word of a sign-in, and the hosts that have it. Releases before 0.7.0 did not keep the word. */
+export type Told = { hosts: string[]; word?: string };
+
+/** That of the chosen secret, or nothing before the first try. */
+export function told(): Told | undefined {
+  const { print, ...rest } = JSON.parse(localStorage.getItem(keyOfTold()) ?? "{}");
+  return print === printOf(chosen) ? rest : undefined;
 }
 
-export function noteTold(hosts: string[]): void {
-  change({ [keyOfTold()]: JSON.stringify({ print: printOf(chosen), hosts }) });
+/** Every user's. */
+export const allTold = (): Told[] =>
+  Object.entries(held().items).flatMap(([key, item]) => (key.endsWith("/told") ? [JSON.parse(item)] : []));
+
+export function noteTold(it: Told): void {
+  change({ [keyOfTold()]: JSON.stringify({ print: printOf(chosen), ...it }) });
 }
 
 export function dropSecret(): void {

@@ -14,17 +14,19 @@ import { keepEdits } from "../unsaved";
 import { ask, latest, stopWorker } from "../worker";
 import { hostsInReach, hostsReached, noteReached, planRound } from "./round";
 import {
+  allTold,
   dropSecret,
   forgetSecretsEverywhere,
   secret,
   settleSecrets,
   slipFor,
   storedSecrets,
+  type Told,
   withdrawOffer,
 } from "./secret";
 import { settleSignOuts } from "./sign-outs";
 import { dropSlip, isEnded, keepSlip, TELLING_MS, tell } from "./slips";
-import { followWord } from "./word";
+import { beside, followWord } from "./word";
 
 const FAREWELL = "loft/farewell";
 const REACH = "loft/sign-out-reach";
@@ -59,6 +61,8 @@ export type Welcome = {
   token_to_store?: string;
   /** What tells the cluster of a sign-out after the token has been forgotten. */
   slip?: string;
+  /** What to leave at other hosts. */
+  word?: string;
 };
 
 /** Known before any panel is built. Until then it allows nothing. */
@@ -101,24 +105,33 @@ type Forgotten = Map<string, string | undefined>;
 /** Signs out every tab of this browser, whether or not the cluster can be told yet. */
 export function signOut(): Promise<void> {
   const forgotten: Forgotten = new Map([secret(), ...storedSecrets()].map((it) => [it, slipFor(it)]));
-  keepSlips(forgotten, hostsReached(nodes));
+  const told = allTold();
+  keepSlips(forgotten, told, hostsReached(nodes), Date.now() + 2 * TELLING_MS);
   forgetSecretsEverywhere();
   planRound(cluster, nodes);
-  return leave(() => tellCluster(forgotten));
+  return leave(() => tellCluster(forgotten, told));
 }
 
 const slipRoutes = () =>
   ["", ...nodes.map(({ address }) => `//${address}${ownPath}`)].map((it) => `${it}sign-out/slip`);
 
-function keepSlips(forgotten: Forgotten, reached: string[]): void {
-  noteReached(reached);
-  for (const slip of forgotten.values()) if (slip) keepSlip(slip, { reached, routes: slipRoutes() });
+const anySlip = (forgotten: Forgotten) => [...forgotten.values()].find(Boolean) ?? "";
+
+function keepSlips(forgotten: Forgotten, told: Told[], reached: string[], draftUntil?: number): void {
+  const [ownSlip, routes] = [anySlip(forgotten), slipRoutes()];
+  noteReached(reached, ownSlip);
+  for (const slip of forgotten.values()) if (slip) keepSlip(slip, { reached, routes, draftUntil });
+  for (const { hosts, word } of told) {
+    if (!word) continue;
+    if (hosts.every((it) => reached.includes(it))) dropSlip(beside(word, ownSlip));
+    else keepSlip(beside(word, ownSlip), { reached, routes, draftUntil });
+  }
 }
 
-async function tellCluster(forgotten: Forgotten): Promise<void> {
+async function tellCluster(forgotten: Forgotten, told: Told[]): Promise<void> {
   const reached = await hostsInReach(nodes);
-  keepSlips(forgotten, reached);
-  followWord(cluster, reached, slipRoutes());
+  keepSlips(forgotten, told, reached);
+  followWord(cluster, anySlip(forgotten), reached, slipRoutes());
   const isSeenTo = ([secret, slip]: [string, string | undefined]) =>
     tell("sign-out", secret, reached).then(
       () => {

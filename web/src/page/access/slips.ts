@@ -9,8 +9,8 @@ import { Refused, request } from "../server";
 const OWED = `loft/${firstLayout}/slip/`;
 export const TELLING_MS = 5000;
 
-/** `routes` are where it can be handed in. */
-type Owed = { reached: string[]; routes: string[] };
+/** `routes` are where it can be handed in. Until `draftUntil`, the sign-out may yet find that it reaches more hosts. */
+type Owed = { reached: string[]; routes: string[]; draftUntil?: number };
 
 const owed = () => Object.entries<string>(localStorage).filter(([key]) => key.startsWith(OWED));
 
@@ -28,7 +28,9 @@ export function tell(route: string, shown: string, reached: string[]): Promise<R
 /** Whether a sign-out failed since its token has ended anyway. */
 export const isEnded = (error: unknown) => error instanceof Refused && error.status === 401;
 
-async function handIn(slip: string, { reached, routes }: Owed): Promise<void> {
+async function handIn(slip: string, { reached, routes, draftUntil = 0 }: Owed): Promise<void> {
+  const left = draftUntil - Date.now();
+  if (left > 0 && left <= 2 * TELLING_MS) return;
   for (const route of routes)
     if (await tell(route, slip, reached).then(() => true, isEnded)) return dropSlip(slip);
 }
