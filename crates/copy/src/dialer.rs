@@ -133,7 +133,8 @@ impl Dialer {
 
     /// Takes the name of every node, by index.
     pub(crate) fn name_nodes(&mut self, names: impl IntoIterator<Item = impl AsRef<str>>) {
-        self.racks = names.into_iter().map(|name| rack_of(name.as_ref()).map(String::from)).collect();
+        self.racks =
+            names.into_iter().map(|name| rack_of(name.as_ref()).map(str::to_ascii_lowercase)).collect();
     }
 
     /// Whether two nodes are known to be in one rack.

@@ -1,4 +1,5 @@
 //! Racks: the machines of one site that can die together. A machine that has been given none is alone in its own.
+//! Names that differ only in case are one rack.
 //!
 //! See journal/racks.md.
 
@@ -31,8 +32,9 @@ impl Directory {
 
     /// How many others among these machines of a machine's site are in its rack.
     pub(crate) fn rack_mates(&self, machine: &str, among: &[&str]) -> usize {
-        let Some(rack) = self.racks.get(machine) else { return 0 };
-        among.iter().filter(|&&other| other != machine && self.racks.get(other) == Some(rack)).count()
+        let Some(rack) = self.rack(machine) else { return 0 };
+        let is_in_it = |other| self.rack(other).is_some_and(|it| it.eq_ignore_ascii_case(rack));
+        among.iter().filter(|&&other| other != machine && is_in_it(other)).count()
     }
 
     /// The racks that have several of a layout's servers at their site, and half of them or more.
@@ -50,8 +52,9 @@ impl Directory {
                 }
             }
         }
-        crowded.sort();
-        crowded.dedup();
+        let key = |it: &CrowdedRack| (it.site.clone(), it.rack.to_ascii_lowercase());
+        crowded.sort_by_key(key);
+        crowded.dedup_by_key(|it| key(it));
         crowded
     }
 }

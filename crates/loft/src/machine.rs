@@ -46,7 +46,7 @@ struct Join {
     /// The machine's name, which is also its certificate's
     #[arg(long, value_parser = parse_name)]
     name: String,
-    /// The rack that it is in, or whatever else of its site can die with it [default: the one that it was last given]
+    /// The rack that it is in, or whatever else of its site can die with it. It counts if it differs from the last start's [default: the one that it was last given]
     #[arg(long, value_name = "NAME", value_parser = parse_name)]
     rack: Option<String>,
     /// Its folder. The data folder of a server by this name will do, and keeps its layout

@@ -19,7 +19,6 @@ use loft_server::{MAX_SITE_SERVERS, MAX_SITES, Roster};
 use loft_sockets::in_use::once_released;
 use loft_status::StatusClient;
 use loft_store::Folder;
-use loft_wire::Level;
 use loft_workload::demo;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -261,8 +260,6 @@ async fn wait_until_serving(cluster: &ClusterFile) -> Result<bool> {
 }
 
 async fn wait_until_joined(cluster: &ClusterFile) -> Result<()> {
-    let answers = StatusClient::new(cluster)?.all().await;
-    let has_racks = answers.iter().flatten().any(|status| status.level >= Some(Level::RACKS));
     let mut last_report = Instant::now();
     let mut awaited = Vec::from_iter(&cluster.machines);
     while let Some(first) = awaited.first() {
@@ -272,10 +269,7 @@ async fn wait_until_joined(cluster: &ClusterFile) -> Result<()> {
         }
         tokio::time::sleep(POLL_INTERVAL).await;
         let listed = crate::machine::list(cluster).await.map(|it| it.machines).unwrap_or_default();
-        awaited.retain(|own| {
-            let found = listed.iter().find(|it| it.name == own.name && it.used.is_some());
-            found.is_none_or(|it| has_racks && own.rack.is_some() && it.rack != own.rack)
-        });
+        awaited.retain(|own| !listed.iter().any(|it| it.name == own.name && it.used.is_some()));
     }
     Ok(())
 }

@@ -39,7 +39,7 @@ struct Stored {
 }
 
 /// No layout's folder has this name, since no layout's name has a dot.
-fn path(options: &MachineOptions) -> PathBuf {
+pub fn path(options: &MachineOptions) -> PathBuf {
     loft_node::hosting::layouts_in(&options.dir).join("directory.json")
 }
 

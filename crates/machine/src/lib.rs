@@ -23,6 +23,7 @@ mod layouts;
 mod limits;
 mod memory;
 mod passing;
+mod rack;
 mod reporting;
 mod restart;
 mod resting;

@@ -12,10 +12,9 @@ use loft_node::{Ending, Options, check_cluster, check_name, create_folder};
 use loft_sockets::in_use::once_released;
 use loft_sockets::listening::{bind, block_on, loopback_for, max_connections};
 use loft_store::Folder;
-use loft_wire::Level;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::view::View;
+use crate::rack::GivenRack;
 use crate::{Machine, MachineOptions, keeper};
 
 const JOIN_TIMEOUT: Duration = Duration::from_secs(30);
@@ -26,7 +25,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(250);
 pub struct Joining {
     /// The machine.
     pub machine: MachineOptions,
-    /// Its rack. Otherwise it stays in any that the directory has for it.
+    /// Its rack, which counts if it is not the one of the last start. Otherwise it stays in any that the directory has for it.
     pub rack: Option<String>,
     /// Where to listen, in place of loopback on the machine's port.
     pub listen: Option<SocketAddr>,
@@ -91,6 +90,7 @@ async fn serve(Joining { machine: options, rack, listen, create, is_leaving }: J
         .with_context(|| format!("cannot use {}", dir.display()))?;
     tracing::info!("the machine {} (version {}) listens on {listen}", own.name, env!("CARGO_PKG_VERSION"));
 
+    let rack = GivenRack::read(&options, rack);
     let (machine, router) = Machine::start(options, None)?;
     tokio::spawn(loft_link::serve_with_shortcuts(
         listener,
@@ -127,22 +127,14 @@ async fn until_empty(machine: &Machine) {
 }
 
 /// Fails if the cluster refuses this machine, or later lets another take its name.
-async fn stay_joined(machine: &Machine, mut untold_rack: Option<String>) -> Result<()> {
-    let has_racks = |view: &View| view.terms.level >= Some(Level::RACKS);
-    if untold_rack.is_some() {
-        machine.confirm().await;
-    }
-    join(machine, untold_rack.take_if(|_| has_racks(&machine.view()))).await?;
+async fn stay_joined(machine: &Machine, rack: GivenRack) -> Result<()> {
+    join(machine, rack.news(machine).await).await?;
+    rack.note().await;
     let mut views = machine.view.subscribe();
     loop {
-        views
-            .wait_for(|view| machine.is_listed_elsewhere(view) || untold_rack.is_some() && has_racks(view))
-            .await?;
+        views.wait_for(|view| machine.is_listed_elsewhere(view)).await?;
         let is_sure = machine.confirm().await && machine.is_listed_elsewhere(&machine.view());
         ensure!(!is_sure, "another machine has joined as {}", machine.name());
-        if let Some(rack) = untold_rack.take_if(|_| has_racks(&machine.view())) {
-            ask_for(machine, &Change::SetRack { machine: machine.name().into(), rack: Some(rack) }).await?;
-        }
         tokio::time::sleep(RETRY_DELAY).await;
     }
 }

@@ -32,14 +32,16 @@ fn processor_ms(pid: u32) -> Option<u64> {
 
 /// What the machine has, or as much of that as its container may use.
 pub fn capacity() -> Usage {
-    let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
+    let cores = rustix::thread::sched_getaffinity(None).map_or(1, |allowed| allowed.count());
     let (memory_mib, groups) = (mib_in("/proc/meminfo", "MemTotal:").unwrap_or_default(), Groups::own());
-    // The count of cores heeds a quota, but rounds it to whole ones.
-    let quota = groups.millicores().filter(|it| it / 1_000 <= cores.into());
     Usage {
         memory_mib: groups.memory_mib().map_or(memory_mib, |it| it.min(memory_mib.into()) as u32),
-        millicores: quota.map_or(1_000 * cores, |it| it as u32),
+        millicores: millicores(cores, groups.millicores()),
     }
+}
+
+fn millicores(allowed_cores: u32, quota: Option<u64>) -> u32 {
+    quota.into_iter().fold(1_000 * u64::from(allowed_cores), u64::min) as u32
 }
 
 /// The time for which the whole machine's cores have been busy. That says nothing of a container that has only some of them.
@@ -96,5 +98,16 @@ impl Meter {
         let share =
             |(key, memory_mib, own)| (key, Usage { memory_mib, millicores: (own * whole / booked) as u32 });
         own.into_iter().map(share).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_lower_of_the_allowed_cores_and_the_quota_holds() {
+        let limits = [(2, Some(2_900)), (4, Some(2_900)), (4, Some(500)), (2, None)];
+        assert_eq!(limits.map(|(cores, quota)| millicores(cores, quota)), [2_000, 2_900, 500, 2_000]);
     }
 }

@@ -66,3 +66,33 @@ fn a_new_cluster_and_its_new_layouts_start_in_different_racks() {
         assert_eq!(racks, ["r1", "r2", "r3"]);
     }
 }
+
+#[test]
+fn a_rack_that_was_set_by_command_outlasts_restarts_and_is_one_in_any_case() {
+    let mut cluster = Cluster::start(&["--sites", "1", "--machines", "3", "--racks", "3"]);
+    let file = &cluster.path();
+    let rack = || run(file, "machine list").lines().find(|it| it.trim().starts_with("a-3")).map(String::from);
+    let is_in = |name: &str| rack().is_some_and(|it| it.ends_with(name));
+    run(file, "machine rack a-3 R1");
+    eventually("it is warned of", || status(&cluster, "--all").1.matches("If rack").count() == 1);
+
+    let note = cluster.dir().join("a-3/layouts/rack.txt");
+    for is_noted in [true, false] {
+        eventually("it has noted its rack", || note.exists());
+        let joins =
+            |cluster: &Cluster| cluster.log("a-3").matches("is one of the cluster's machines").count();
+        let before = joins(&cluster);
+        cluster.kill("a-3");
+        if !is_noted {
+            std::fs::remove_file(&note).unwrap();
+        }
+        cluster.restart("a-3");
+        eventually("it has joined", || joins(&cluster) > before);
+        assert!(is_in("R1"), "{:?}", rack());
+    }
+
+    eventually("it has noted its rack", || note.exists());
+    cluster.stop(rustix::process::Signal::TERM);
+    cluster.reopen(&["--machines", "3", "--racks", "1"]);
+    eventually("a new --rack counts", || is_in("r1"));
+}
