@@ -55,7 +55,7 @@ So the servers must be able to give back any of n freely chosen numbers, and two
 
 This says that some reach must exist. It does not say that ours is the longest that a disk of its size could give.
 
-A second reading agreed: the count holds for any way of storing, and word for the author travels in snapshots and patches, so it waits for one who is away. Nobody else is told, and a release does not stop.
+A second reading agreed: the count holds for any way of storing, and word for the author travels in snapshots and patches, so it waits for one who is away. Each value that may be off is now [a problem](bugs/a-release-went-ahead-after-a-belated-edit.md).
 
 ## One small import at two sites
 

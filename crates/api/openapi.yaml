@@ -1250,6 +1250,10 @@ paths:
         - $ref: "#/components/parameters/sync"
         - $ref: "#/components/parameters/without"
         - $ref: "#/components/parameters/timeout"
+        - name: last_resort
+          in: query
+          description: A server that is cut off or has a full disk then gives what it has, in a backup that says so.
+          schema: { type: boolean, default: false }
       responses:
         "200":
           description: The backup.
@@ -1589,7 +1593,7 @@ components:
       required: [name, kind, shapes, message]
       properties:
         name: { type: string, description: What a release accepts it by., examples: ["check:k1"] }
-        kind: { enum: [check, waiting, slope, error, unset, twin, negative, flat, branch, fitting, loose, overlap, order, through, double, tag, breach, system, height, spec, joint, short, recut, bound] }
+        kind: { enum: [check, waiting, slope, error, unset, twin, negative, flat, branch, fitting, loose, overlap, order, through, double, tag, breach, system, height, spec, joint, short, recut, bound, belated] }
         freeze: { type: string, description: The freeze that is breached. }
         check: { type: string, description: The check that is broken. }
         constraint: { type: string, description: The constraint that waits. }

@@ -40,6 +40,12 @@ pub trait Host: Send + Sync {
     /// The same, and gives what a copy needs to show the priority order of all that.
     fn goal_without<'a>(&'a self, sites: &'a [String]) -> BoxFuture<'a, Result<(Goal, Absence), Problem>>;
 
+    /// What the history has of some deleted shapes, as far as it remembers their making.
+    fn graves(
+        &self,
+        shapes: Vec<loft_layout::Id>,
+    ) -> BoxFuture<'_, Result<Vec<loft_settlement::lost::Grave>, Problem>>;
+
     /// One for each release that was made without a site, as far as this server has heard.
     fn returns(&self) -> Vec<Return>;
 

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use axum::Extension;
 use axum::body::Body;
@@ -26,12 +27,33 @@ use crate::{Live, Problem, comments, returns};
 
 /// More entries than this could hold up other requests for longer than cloning the layout does.
 const FEW_ENTRIES: usize = 64;
+/// Each costs a search of the history. An entry that is restored by its key has its own sought.
+const MOST_SOUGHT_SHAPES: usize = 64;
+const SEEKING_PATIENCE: std::time::Duration = std::time::Duration::from_secs(3);
 const BUSY: &str = "the layout, which is busy";
 
 /// Reads the caller's open entries. It takes the last of the query.
 async fn read(live: &Live, call: &mut Call) -> Result<Vec<OpenEntry>, Problem> {
     let (sync, awaited) = take_settling(call)?;
     call.in_time(awaited, live.inbox(call.user.author, sync)).await
+}
+
+/// Gives the first entries whose deleted shapes the record no longer kept what the history has of those.
+async fn add_graves(live: &Live, call: &Call, entries: &mut [OpenEntry]) -> Result<(), Problem> {
+    let nameless =
+        |it: &OpenEntry| it.entry.shape().filter(|shape| shape.is_nameless()).map(|it| it.identity());
+    let shapes = BTreeSet::from_iter(entries.iter().filter_map(nameless));
+    if shapes.is_empty() {
+        return Ok(());
+    }
+    let graves = live.host.graves(shapes.into_iter().take(MOST_SOUGHT_SHAPES).collect());
+    for grave in call.in_time("the history", graves).await?.into_iter().map(Arc::new) {
+        for open in entries.iter_mut().filter(|it| nameless(it) == Some(grave.shape.identity())) {
+            open.entry.recognise(&grave);
+            (open.entry.sure, open.grave) = (false, Some(grave.clone()));
+        }
+    }
+    Ok(())
 }
 
 /// Where an entry is in the list. Edits between pages cannot make another be missed or repeated.
@@ -85,7 +107,9 @@ enum Listed {
 pub async fn list(State(live): State<Live>, mut call: Call) -> Answer {
     let from = call.take("from", "the `next` of an earlier page", Place::read)?;
     let limit = call.take_number("limit", 1..=MAX_PAGE_ITEMS)?.unwrap_or(DEFAULT_PAGE_ITEMS) as usize;
-    let (entries, user) = (read(&live, &mut call).await?, call.user.author);
+    let (mut entries, user) = (read(&live, &mut call).await?, call.user.author);
+    // The list is of use without them.
+    _ = tokio::time::timeout(SEEKING_PATIENCE, add_graves(&live, &call, &mut entries)).await;
     let (mut all, returns) = (mentions(&live, &call).await?, returns::own(&live, &call));
     let page = live.rehearsing(entries.len() > FEW_ENTRIES, move |layout| {
         let shown = entries.iter().filter(|it| it.shows(layout)).map(|it| (it, false));
@@ -191,7 +215,8 @@ pub async fn restore(
     body: Body,
 ) -> Answer {
     let keys = named(&call, body).await?;
-    let (entries, user) = (chosen(&live, &mut call, &keys).await?, call.user.author);
+    let (mut entries, user) = (chosen(&live, &mut call, &keys).await?, call.user.author);
+    add_graves(&live, &call, &mut entries).await?;
     let drafting = async {
         if entries.len() > FEW_ENTRIES {
             return live.draft_with(user, move |layout| restoring(layout, user, entries)).await;

@@ -606,6 +606,11 @@ impl Client {
         self.copy.edits_aside()
     }
 
+    /// Whether its server may lack edits that it had saved, and then so may this copy.
+    pub fn is_unvouched(&self) -> bool {
+        self.copy.is_unvouched()
+    }
+
     /// The level that the cluster is known to have reached.
     pub fn level(&self) -> loft_wire::Level {
         self.copy.level()

@@ -30,6 +30,9 @@ impl Handover {
     }
 
     pub(crate) fn records(&self) -> Result<Vec<Record>> {
-        Ok(postcard::from_bytes(&self.records)?)
+        let mut records: Vec<Record> = postcard::from_bytes(&self.records)?;
+        // The last may only say what the client had seen, which no server will ever have.
+        records.pop_if(|last| self.starts_afresh && last.edits.is_empty());
+        Ok(records)
     }
 }

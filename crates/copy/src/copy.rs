@@ -78,6 +78,7 @@ pub struct LocalCopy {
     pub(crate) level: loft_wire::Level,
     pub(crate) permit: Option<loft_wire::Permit>,
     pub(crate) is_viewer: bool,
+    pub(crate) is_unvouched: bool,
     /// The [losses](loft_layout::FreezeView::losses) of its user's freezes, as it last looked.
     pub(crate) freeze_losses: BTreeMap<Priority, usize>,
     /// From when the whole digest is to be checked.
@@ -136,6 +137,7 @@ impl LocalCopy {
             trial: Trial::default(),
             permit: None,
             is_viewer: false,
+            is_unvouched: false,
             freeze_losses: BTreeMap::new(),
             unconfirmed: BTreeMap::new(),
             dialer: Dialer::new(config.servers, config.relays, config.far, &mut random),
@@ -276,6 +278,11 @@ impl LocalCopy {
     pub fn tidy_journal(&mut self) {
         self.tidy_us = 0;
         self.keep_at_once();
+    }
+
+    /// Whether its server may lack edits that it had saved, and then so may this copy.
+    pub fn is_unvouched(&self) -> bool {
+        self.is_unvouched
     }
 
     /// What a [new](Self::new) copy needs to go on in place of this one: it delivers these edits, and shows no older state.

@@ -106,6 +106,7 @@ impl LocalCopy {
                 self.hear_forbidden(loft_layout::Priority::new(time_us, writer, 0), cause)?
             }
             (ToCopy::Viewing(is_viewer), _) => self.set_viewer(is_viewer),
+            (ToCopy::Unvouched(is_unvouched), _) => self.is_unvouched = is_unvouched,
             (ToCopy::KeepNothing, _) => self.forbid_keeping(),
             (ToCopy::Unused, _) => {}
             (ToCopy::Nodes(nodes), _) => self.events.push_back(Event::Nodes(nodes)),
@@ -160,7 +161,7 @@ impl LocalCopy {
     pub(crate) fn act(&mut self, now_us: u64, message: ToCopy) -> Result<(), Failure> {
         match message {
             ToCopy::Welcome { last_seqs, .. } => {
-                self.stranding = None;
+                (self.stranding, self.is_unvouched) = (None, false);
                 let connection = self.connection();
                 connection.phase = Phase::CatchingUp;
                 connection.own.writers.iter_mut().zip(last_seqs).for_each(|((_, last), seq)| last.seq = seq);

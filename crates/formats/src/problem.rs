@@ -13,7 +13,7 @@ pub fn problem_json(problem: &Problem) -> ObjectWriter {
         ProblemKind::Error | ProblemKind::Negative | ProblemKind::Flat | ProblemKind::Branch => "attr",
         ProblemKind::Loose | ProblemKind::Unset | ProblemKind::Twin => "attr",
         ProblemKind::Overlap | ProblemKind::Through | ProblemKind::Tag => "shape",
-        ProblemKind::Height => "attr",
+        ProblemKind::Height | ProblemKind::Belated => "attr",
         ProblemKind::System
         | ProblemKind::Spec
         | ProblemKind::Joint

@@ -16,6 +16,7 @@ mod history;
 mod journal;
 mod query;
 mod regain;
+mod remains;
 mod rows;
 mod segment;
 mod sightings;

@@ -181,6 +181,18 @@ impl Segment {
         Ok(found)
     }
 
+    /// The fact that gives the id of a shape.
+    pub fn name_row(&self, shape: loft_layout::Id) -> io::Result<Option<Fact>> {
+        let (blocks, mut found) = (&self.footer.blocks, None);
+        let named = &blocks[..blocks.partition_point(|block| matches!(block.first, Key::Name(_)))];
+        self.read(named.iter(), |row| {
+            if row.at == shape && matches!(row.key, Key::Name(_)) {
+                found = Some(row.fact);
+            }
+        })?;
+        Ok(found)
+    }
+
     /// Visits every row in order, which also checks the whole file. Rules in format 1 come last, once their rows have
     /// shown which shapes they name.
     pub fn each(&self, mut visit: impl FnMut(Row)) -> io::Result<()> {

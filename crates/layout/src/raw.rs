@@ -150,6 +150,10 @@ impl<'a> Raw<'a> {
         fn is_named(attr: Attr) -> bool = is_named;
         /// Its write, if that makes it a source.
         fn write_in_force(attr: Attr) -> Option<Priority> = write_in_force;
+        /// Whether it rests where a removal left it, and a belated edit might have changed that.
+        fn rests_in_doubt(attr: Attr) -> bool = rests_in_doubt;
+        /// If not, none does.
+        fn has_belated() -> bool = has_belated;
         /// Its keep slot, if that was ever set.
         fn slot(attr: Attr) -> Option<Slot> = slot;
         /// Its write and keep slot as plain data.

@@ -132,7 +132,17 @@ async fn create(target: Target, without: &Without, path: &Path) -> Result<(Backu
     ensure!(!path.exists() || Backup::is_one(path)?, "that file exists, and is not a backup");
     let replacement = Replacement::private(path)?;
     let remote = target.open_for_history(without).await?;
-    let asking = remote.call(|node| node.get("backup").query(&without.query()));
+    let asking = async {
+        let ask = async |more: &[_]| {
+            remote.call(|node| node.get("backup").query(&without.query()).query(more)).await
+        };
+        match ask(&[]).await {
+            Err(error) if error.is::<loft_link::Unanswered>() => {
+                ask(&[("last_resort", true)]).await.or(Err(error))
+            }
+            answer => answer,
+        }
+    };
     let mut answer = without.explaining(&remote, asking).await?;
     let stopped = "the server stopped sending it";
     while let Some(chunk) = timeout(STALL, answer.chunk()).await.context(stopped)?.context(stopped)? {

@@ -85,7 +85,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             }
         };
         let session = Session::new(client, Rescue::new(args.dir.clone()), owed);
-        session.run(input, Duration::from_millis(args.linger_ms.into()), lacks_handover).await
+        session.run(input, Duration::from_millis(args.linger_ms.into()), [goes_on, lacks_handover]).await
     })?;
     let successor = rest.map(|(handover, input)| successor::run(handover, input)).transpose()?;
     match (unsaved, args.dir) {

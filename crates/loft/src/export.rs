@@ -107,6 +107,7 @@ pub fn run(mut args: Args) -> Result<ExitCode> {
     let runtime = crate::client::runtime()?;
     if args.no_sync {
         let client = runtime.block_on(Client::open(&cluster, site, Options::default()))?;
+        client.is_unvouched().then(crate::remote::warn_of_unvouched);
         runtime.block_on(args.output.entitle(&cluster))?;
         return args.output.write(client.layout());
     }

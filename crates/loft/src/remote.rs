@@ -137,8 +137,20 @@ impl Remote {
     }
 
     pub async fn call(&self, request: impl Fn(Endpoint) -> RequestBuilder) -> Result<Response> {
-        self.connector.call(self.site.as_deref(), request).await
+        let answer = self.connector.call(self.site.as_deref(), request).await?;
+        if answer.headers().contains_key(loft_node::UNVOUCHED) {
+            warn_of_unvouched();
+        }
+        Ok(answer)
     }
+}
+
+/// Says so once.
+pub fn warn_of_unvouched() {
+    static WARNING: std::sync::Once = std::sync::Once::new();
+    WARNING.call_once(|| {
+        eprintln!("loft: the server has restarted while a neighbour is away, so saved edits may be missing")
+    });
 }
 
 /// What a server waits for that has no arbiter, and may not yet vote for one. Most requests then wait too.

@@ -31,7 +31,9 @@ pub fn router(node: &Arc<Node>, presence: &Arc<Presence>) -> Router {
         .merge(changes::routes().route_layer(from_fn(access::read_first)))
         .with_state(node.clone())
         .merge(
-            loft_api::router(live::of(node), &node.cluster, past::start(node)).route_layer(hold_back.clone()),
+            loft_api::router(live::of(node), &node.cluster, past::start(node))
+                .route_layer(hold_back.clone())
+                .route_layer(from_fn_with_state(node.clone(), crate::unvouched::mark)),
         )
         .merge(common_routes(node, presence))
         .merge(relay::door::router(node, presence).route_layer(hold_back))

@@ -53,6 +53,7 @@ mod status;
 mod strain;
 mod supervisor;
 mod sweeping;
+mod unvouched;
 mod wan;
 mod watchdog;
 
@@ -70,4 +71,5 @@ pub use process::{Ending, Options, REMOVED, serve};
 pub use register::RegisterHandle;
 pub use rest::Waking;
 pub use restart::{installed_level, program};
+pub use unvouched::UNVOUCHED;
 pub use wan::{LINES_FILE, read_rules};

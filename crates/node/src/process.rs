@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::path::PathBuf;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -120,6 +120,7 @@ pub(crate) struct Node {
     pub cuts: Cuts,
     pub hoards: crate::access::hoards::Hoards,
     pub next_copy: AtomicU64,
+    pub is_unvouched: AtomicBool,
     pub large_turns: Arc<Semaphore>,
     /// Signals that a peer has dialled again, by peer and kind of traffic.
     pub redialled: Mutex<BTreeMap<(usize, Traffic), watch::Sender<()>>>,
@@ -262,6 +263,7 @@ pub async fn serve(
         cuts: Cuts::none(),
         hoards: Default::default(),
         next_copy: AtomicU64::new(0),
+        is_unvouched: AtomicBool::new(false),
         large_turns: Arc::new(Semaphore::new(LARGE_MESSAGES)),
         redialled: Mutex::default(),
     });

@@ -79,6 +79,7 @@ impl Supervisor {
         if let Some(damage) = store.damage() {
             tracing::warn!("{damage}; the files in {} are set aside as damaged.*", self.dir.display());
         }
+        store.dropped().inspect(|dropped| tracing::warn!("{dropped}"));
         let mut config = Config::of(node.seat(), node.listing().roster.clone(), rand::random());
         config.disk_budget_bytes = self.disk_budget_bytes.unwrap_or(config.disk_budget_bytes);
         config.rest_after_us = self.rest_after.map(|it| it.as_micros().try_into().unwrap_or(u64::MAX));

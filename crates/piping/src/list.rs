@@ -147,6 +147,26 @@ impl Plant<'_> {
         })
     }
 
+    fn belated_problems(self, shape: u32) -> impl Iterator<Item = Problem> {
+        let attrs = self.raw().has_belated().then(|| self.raw().attrs(shape)).into_iter().flatten();
+        attrs.filter(move |(field, attr)| !field.is_hidden() && self.raw().rests_in_doubt(*attr)).map(move |(_, attr)| {
+            let subject = self.raw().attr_name(attr);
+            Problem {
+                kind: ProblemKind::Belated,
+                id: self.raw().shape_id(shape),
+                by: None,
+                message: format!(
+                    "{subject} lost a link while somebody worked offline for too long, and may have missed that work. Check it, and \
+                     set it again"
+                ),
+                subject,
+                shapes: vec![self.raw().shape_name(shape).into()],
+                gap: None,
+                remedy: None,
+            }
+        })
+    }
+
     fn double_problem(self, shape: u32) -> Option<Problem> {
         let shape = self.layout.shape_at(shape)?;
         let made_apart = || {
@@ -201,7 +221,7 @@ impl Plant<'_> {
             self.layout.shape_at(shape).and_then(|it| it.freeze()?.difference_of(it)).map(Problem::from),
         );
         found.extend(self.raw().attrs(shape).filter_map(|(field, attr)| self.value_problem(field, attr)));
-        found.extend(self.flatness(shape));
+        found.extend(self.flatness(shape).into_iter().chain(self.belated_problems(shape)));
         found.extend(self.slope_problems(shape).chain(self.bound_problems(shape)));
         found.extend(self.parts_of(shape).filter_map(|part| self.problem_at(part)));
         // It has the name of the problem of a fitting that is off its pipe.

@@ -56,6 +56,8 @@ pub enum ProblemKind {
     Recut,
     /// A bound that has been removed is still in the formula that pushes a shape.
     Bound,
+    /// A value rests where a removal left it, and an edit that came too late to be put in order might have changed that.
+    Belated,
 }
 
 impl ProblemKind {
@@ -91,6 +93,7 @@ impl ProblemKind {
             Self::Short => "short",
             Self::Recut => "recut",
             Self::Bound => "bound",
+            Self::Belated => "belated",
         }
     }
 }

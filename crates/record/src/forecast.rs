@@ -222,6 +222,8 @@ impl Forecast {
     /// The same, solved, and in a form that does not depend on where the cuts fell.
     pub fn into_state(self) -> Layout {
         let mut layout = self.forerunner.into_layout();
+        let belated = self.belated.into_iter().map(|it| Belated { cut_us: self.latest_us, ..it });
+        layout.raw_mut().doubt_keeps(&Vec::from_iter(belated));
         layout.raw_mut().restamp_keeps();
         layout.solve();
         layout

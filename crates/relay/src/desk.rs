@@ -22,6 +22,7 @@ pub(crate) struct Desk {
     pub readings: Readings,
     /// What a server last said of forks.
     pub forked: Forked,
+    pub is_unvouched: bool,
     /// The highest that a hello has come with.
     pub level: loft_wire::Level,
     pub wants_snapshot: bool,
@@ -42,6 +43,7 @@ impl Desk {
             syncs: Syncs::default(),
             readings: Readings::default(),
             forked: Forked::default(),
+            is_unvouched: false,
             level: loft_wire::Level::own().lowest_spoken(),
             wants_snapshot: false,
             counts: Status::default(),
@@ -110,6 +112,10 @@ impl Host for Desk {
 
     fn writers(&self) -> &Writers {
         &self.tally.writers
+    }
+
+    fn is_unvouched(&self) -> bool {
+        self.is_unvouched
     }
 
     fn level(&self) -> loft_wire::Level {

@@ -30,7 +30,10 @@ impl Relay {
         }
         match (uplink.phase, message) {
             (_, ToCopy::Heartbeat { cut_off, .. }) => self.cut_off = cut_off,
-            (Phase::Greeting, ToCopy::Welcome { .. }) => uplink.phase = Phase::CatchingUp,
+            (Phase::Greeting, ToCopy::Welcome { .. }) => {
+                (uplink.phase, desk.is_unvouched) = (Phase::CatchingUp, false)
+            }
+            (_, ToCopy::Unvouched(is_unvouched)) => desk.is_unvouched = is_unvouched,
             (Phase::Greeting, _) => return Err("the server sent a message before its welcome".into()),
             (_, ToCopy::Relay(ToRelay::Tally(tally))) => {
                 self.close_second();

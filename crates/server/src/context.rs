@@ -35,6 +35,8 @@ pub(crate) struct Context {
     pub is_hung: bool,
     /// Whether it takes no more items, so that its disk keeps the room to catch up once settlement can go on.
     pub is_full: bool,
+    /// Its disk may have gone back, and a neighbour that could tell has been away.
+    pub is_unvouched: bool,
     /// Whether that room is all that it has, even if it takes items.
     pub is_cramped: bool,
     /// How often it has heard of a new run at its site.

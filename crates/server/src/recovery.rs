@@ -123,6 +123,7 @@ pub fn start(
         is_witness: false,
         is_hung: false,
         is_full: false,
+        is_unvouched: false,
         is_cramped: false,
         starts_heard: 0,
         has_counted: false,

@@ -31,6 +31,9 @@ pub struct Status {
     pub serving: bool,
     /// Why not, if it does not.
     pub problem: Option<String>,
+    /// Whether it is up to date and answers reads, as it also does while it only lacks room for edits.
+    #[serde(default)]
+    pub readable: bool,
     /// What it has yet to do before it holds the layout, the register, the releases, the history and the stored past.
     pub unfinished: Option<String>,
     /// Whether its site has confirmed that its disk lost nothing while it was down. Only then does `sync` take its word.

@@ -81,7 +81,7 @@ pub(crate) fn fingerprint(disk: &dyn Disk) -> Result<[u64; 3], Error> {
 }
 
 /// A lower bound on the synced end of the log. It is written after each fsync of the log and needs none of its
-/// own: it can lag or be torn, but never leads. A log that ends before it has lost synced records.
+/// own, unless no peer has the records: it can lag or be torn, but never leads. A log that ends before it has lost synced records.
 pub(crate) struct Mark(Box<dyn DiskFile>);
 
 const MARK_BYTES: usize = 20;
@@ -108,6 +108,10 @@ impl Mark {
 
     pub fn write(&mut self, end: Position) -> Result<(), Error> {
         self.0.write_at(0, &Self::encode(end)).during("write", MARK)
+    }
+
+    pub fn sync(&mut self) -> Result<(), Error> {
+        self.0.sync().during("fsync", MARK)
     }
 
     fn encode(end: Position) -> [u8; MARK_BYTES] {

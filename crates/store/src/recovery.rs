@@ -10,7 +10,7 @@ use crate::handle::Sizes;
 use crate::manifest::{BLOB_PREFIX, IDENTITY, MANIFEST, MARK, Manifest, Mark, blob_file, fingerprint};
 use crate::sealed::{self, TEMPORARY_PREFIX};
 use crate::segment::{self, Reader, SEGMENT_PREFIX, segment_file};
-use crate::{Condition, Disk, Error, Identity};
+use crate::{Condition, Disk, DiskFile, Error, Identity};
 
 /// A blob whose name begins so can be worked out again. Opening drops one that is damaged or missing, and still trusts the folder.
 pub const INTERIM_PREFIX: &str = "interim-";
@@ -157,6 +157,15 @@ fn check(disk: &dyn Disk, identity: &Identity, is_spared: &dyn Fn(&str) -> bool)
         }
     }
     Ok(Recovered { manifest, sizes, damage: None })
+}
+
+/// Says what follows the last good record, unless that is only the zeros which are written ahead.
+pub(crate) fn describe_tail(file: &dyn DiskFile, name: &str, end: u64) -> Result<Option<String>, Error> {
+    let mut tail = vec![0; file.size_bytes().during("read", name)?.saturating_sub(end) as usize];
+    file.read_at(end, &mut tail).during("read", name)?;
+    Ok(tail.iter().rposition(|&byte| byte != 0).map(|last| {
+        format!("dropped the last {} bytes of {name}, a commit that does not read back and is not known to have been synced", last + 1)
+    }))
 }
 
 /// Clears away what a crash left in the middle of a roll, a trim or a blob's writing.

@@ -24,6 +24,7 @@ const BLOCK_BYTES: u64 = 4 << 10;
 pub struct Store {
     handle: Handle,
     damage: Option<String>,
+    dropped: Option<String>,
     file: Box<dyn DiskFile>,
     mark: Mark,
     synced: Position,
@@ -78,6 +79,7 @@ impl Store {
         // What a killed process wrote may still be only in the system's cache.
         let name = segment_file(segment);
         let mut file = disk.open(&name).during("open", &name)?;
+        let dropped = recovery::describe_tail(&*file, &name, synced.offset)?;
         file.truncate(synced.offset).during("truncate", &name)?;
         file.sync().during("fsync", &name)?;
         disk.sync_names().during("fsync", "the folder")?;
@@ -91,7 +93,16 @@ impl Store {
             segment_turn: Mutex::new(()),
             poison: OnceLock::new(),
         }));
-        Ok(Self { handle, damage, file, mark, synced, file_bytes: synced.offset, commit: Vec::new() })
+        Ok(Self {
+            handle,
+            damage,
+            dropped,
+            file,
+            mark,
+            synced,
+            file_bytes: synced.offset,
+            commit: Vec::new(),
+        })
     }
 
     /// How far the folder can be trusted.
@@ -102,6 +113,11 @@ impl Store {
     /// What was wrong, if this opening found damage.
     pub fn damage(&self) -> Option<&str> {
         self.damage.as_deref()
+    }
+
+    /// A sentence on the last commit, if this opening dropped some of it.
+    pub fn dropped(&self) -> Option<&str> {
+        self.dropped.as_deref()
     }
 
     /// Syncs, then records that the server again holds all that it should: the condition becomes `Intact`.
@@ -173,6 +189,12 @@ impl Store {
         self.commit.clear();
         self.commit.shrink_to(KEPT_BUFFER_BYTES);
         Ok(())
+    }
+
+    /// Makes it durable that all so far has been synced, with a second fsync. Damage to the last commit then never passes for a
+    /// torn one.
+    pub fn sync_mark(&mut self) -> Result<(), Error> {
+        self.handle.writing(|_| self.mark.sync())
     }
 
     /// Syncs, then starts the next segment, and returns its number. Nothing else ever starts one.

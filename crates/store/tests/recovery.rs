@@ -318,3 +318,15 @@ fn a_packed_segment_takes_less_room_keeps_its_positions_and_shows_any_damage() {
         assert_eq!(open(copy.path()).condition(), Condition::Damaged, "at {at}");
     }
 }
+
+#[test]
+fn a_last_commit_that_is_dropped_is_told_of_and_zeros_are_not() {
+    let dir = tempfile::tempdir().unwrap();
+    drop(filled(dir.path()));
+    edit(dir.path(), LAST, |bytes| bytes.extend([0; 100]));
+    assert_eq!(open(dir.path()).dropped(), None);
+    flip(lose_power(dir.path()), LAST, 4 * STRIDE - 1);
+    let store = open(dir.path());
+    assert_eq!(records(&store), numbered(0..11));
+    assert!(store.dropped().unwrap().starts_with(&format!("dropped the last {STRIDE} bytes of {LAST}")));
+}

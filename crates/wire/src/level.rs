@@ -23,6 +23,10 @@ impl Level {
     pub const NEWEST: Self = Self(9);
     /// The first at which a freeze keeps how its pipes are cut.
     pub const KEPT_CUTS: Self = Self(9);
+    /// The first at which a cut notes in the settled layout what its belated edits leave in doubt.
+    pub const BELATED_PROBLEMS: Self = Self(9);
+    /// The first at which a copy is told that nobody can vouch for its server's disk. Its program must have that level too.
+    pub const UNVOUCHED: Self = Self(9);
     /// The first at which a layout's founders take one founder's seed, and registers that have split are repaired.
     pub const ONE_SEED: Self = Self(9);
     /// The first at which ledgers note the edits that are much earlier than their batches, and a cut reads those first.

@@ -294,6 +294,9 @@ pub enum ToCopy {
     },
     /// Whether the user is only a viewer of this layout. It comes before the welcome, and before a demotion ends the connection.
     Viewing(bool),
+    /// Whether the server may lack edits that it had saved before it started, since a neighbour that could tell is away. It comes
+    /// before `CaughtUp` if so, and again when that changes.
+    Unvouched(bool),
 }
 
 /// One step of the feed.

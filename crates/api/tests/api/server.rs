@@ -125,6 +125,13 @@ impl Host for Scripted {
         Box::pin(async { Err(Problem::malformed("it has one site")) })
     }
 
+    fn graves(
+        &self,
+        _: Vec<loft_layout::Id>,
+    ) -> BoxFuture<'_, Result<Vec<loft_settlement::lost::Grave>, Problem>> {
+        Box::pin(async { Ok(Vec::new()) })
+    }
+
     fn returns(&self) -> Vec<loft_exchange::Return> {
         Vec::new()
     }

@@ -137,6 +137,8 @@ impl RawMut<'_> {
         fn add_post(id: Id, post: crate::Post) = add_post;
         /// Removes a post if it is here, with that name.
         fn remove_post(id: Id, name: &str) = remove_post;
+        /// Notes what some belated edits leave in doubt, as their ruling will.
+        fn doubt_keeps(belated: &[crate::Belated]) = doubt_keeps;
         /// Removes a check if it is here.
         fn remove_check(id: Id) = remove_check;
         /// Deletes a shape if it is here, with its constraints and checks. That leaves no keep.

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use loft_access::{ListedUser, Listing, Role, Scope, Users};
 use loft_client::ask_any;
 use loft_cluster::{ClusterFile, Located};
@@ -20,6 +20,7 @@ use crate::directory::{call, layouts};
 
 const OPENING_PATIENCE: Duration = Duration::from_secs(600);
 const SILENCE: Duration = Duration::from_secs(30);
+const SUPPLY_INTERVAL: Duration = Duration::from_secs(5);
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The id of the backup that a layout was started from.
@@ -64,6 +65,7 @@ pub async fn add(
 ) -> Result<(Manifest, bool)> {
     let backup = super::verified(file)?;
     let is_new = !layouts(cluster).await?.layouts.iter().any(|it| it.id == name && it.state != "creating");
+    let mut founders = Vec::new();
     if is_new {
         let users = users_in(&backup.manifest)?;
         let wanted = Restoring {
@@ -74,27 +76,54 @@ pub async fn add(
             users: users.list(&Scope::First, 0).users,
             generations: users.generations(),
         };
-        let founders: Vec<Node> = call(cluster, |it| it.post("restores").json(&wanted)).await?.json().await?;
-        let sites = BTreeSet::from_iter(founders.iter().map(|it| it.site.clone()));
-        let at = |site| founders.iter().filter(|it| it.site == site).cloned().collect();
-        try_join_all(sites.into_iter().map(|site| send(cluster, file, name, at(site)))).await?;
+        founders = call(cluster, |it| it.post("restores").json(&wanted)).await?.json().await?;
+        supply(cluster, file, name, &founders).await?;
     }
     let deadline = Instant::now() + OPENING_PATIENCE;
-    let found = loop {
-        match origin(cluster, name).await {
-            Err(_) if Instant::now() < deadline => tokio::time::sleep(LOOK_INTERVAL).await,
-            found => break found.context("the layout has not opened; its machines' logs say why")?,
+    let opening = async {
+        loop {
+            match origin(cluster, name).await {
+                Err(_) if Instant::now() < deadline => tokio::time::sleep(LOOK_INTERVAL).await,
+                found => break found.context("the layout has not opened; its machines' logs say why"),
+            }
         }
+    };
+    // A founder may die before its neighbours have fetched the file. Once the layout has opened, none takes it.
+    let supplying = async {
+        loop {
+            tokio::time::sleep(SUPPLY_INTERVAL).await;
+            _ = supply(cluster, file, name, &founders).await;
+        }
+    };
+    let found = tokio::select! {
+        found = opening => found?,
+        never = supplying => never,
     };
     ensure!(found == Some(backup.id()), "there is a layout {name} already, which is not from this backup");
     Ok((backup.manifest, is_new))
 }
 
-/// Gives the file to the first of a site's founders that takes it.
+async fn supply(cluster: &ClusterFile, file: &Path, id: &str, founders: &[Node]) -> Result<()> {
+    let sites = BTreeSet::from_iter(founders.iter().map(|it| &it.site));
+    let at = |site: String| founders.iter().filter(|it| it.site == site).cloned().collect();
+    try_join_all(sites.into_iter().map(|site: &String| send(cluster, file, id, at(site.clone()))))
+        .await
+        .map(drop)
+}
+
+/// Gives the file to the first of a site's founders that takes it, unless one has it.
 async fn send(cluster: &ClusterFile, file: &Path, id: &str, founders: Vec<Node>) -> Result<()> {
     let (connector, mut failure) = (Connector::new(cluster)?, anyhow!("a site has no machine"));
+    let path = format!("/machine/backups/{id}");
+    let has_it = |founder: &Node| {
+        let request = connector.bare_request(Method::HEAD, &founder.address, &path).timeout(SUPPLY_INTERVAL);
+        request.bearer_auth(&cluster.secret).send()
+    };
+    if join_all(founders.iter().map(has_it)).await.iter().flatten().any(|it| it.status().is_success()) {
+        return Ok(());
+    }
     for Node { name, address, .. } in founders {
-        let request = connector.bare_request(Method::PUT, &address, &format!("/machine/backups/{id}"));
+        let request = connector.bare_request(Method::PUT, &address, &path);
         let request = request.bearer_auth(&cluster.secret).body(tokio::fs::File::open(file).await?);
         let answer = tokio::select! {
             answer = request.send() => answer,

@@ -14,7 +14,8 @@ const MESSAGE: &str = "the cluster has lost edits that this copy showed. All tha
 
 pub struct Rescue {
     pub dir: Option<PathBuf>,
-    /// While the copy is stranded.
+    is_stranded: bool,
+    /// While it is that, and online. An offline copy is served by no node, whatever the cluster has.
     wait: Option<Pin<Box<dyn Future<Output = ()>>>>,
     /// Whether the file is written, so that the copy may reload.
     pub is_done: bool,
@@ -50,16 +51,22 @@ pub fn if_refused_by_another(client: &Client, refusal: &str) -> Option<String> {
 
 impl Rescue {
     pub fn new(dir: Option<PathBuf>) -> Self {
-        Self { dir, wait: None, is_done: false }
+        Self { dir, is_stranded: false, wait: None, is_done: false }
     }
 
     /// Every event must come here.
     pub fn hear(&mut self, client: &Client, event: &Event) {
         match event {
-            Event::Stranded => self.wait = Some(Box::pin(client.until_all_have_answered())),
-            Event::Connected { .. } => self.wait = None,
-            _ => {}
+            Event::Stranded => self.is_stranded = true,
+            Event::Connected { .. } => self.is_stranded = false,
+            _ => return,
         }
+        self.set_online(client, true);
+    }
+
+    /// Each time that the copy goes online, the wait begins again.
+    pub fn set_online(&mut self, client: &Client, is_online: bool) {
+        self.wait = (self.is_stranded && is_online).then(|| Box::pin(client.until_all_have_answered()) as _);
     }
 
     /// It can be cancelled.

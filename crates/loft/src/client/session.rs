@@ -34,6 +34,7 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(5);
 const GOAL_PATIENCE: Duration = Duration::from_secs(2);
 /// Requests wait so long for the fate of a held copy, so that even a short run tells of it.
 const FATE_PATIENCE: Duration = Duration::from_secs(3);
+const ASIDE_PATIENCE: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 enum Command {
@@ -169,12 +170,19 @@ impl Session {
         }
     }
 
-    /// Runs until the input ends, or a newer program is to take over. `lacks_handover` if it goes on for one that left none.
-    pub async fn run(mut self, mut input: Input, linger: Duration, lacks_handover: bool) -> Result<Ended> {
+    /// Runs until the input ends, or a newer program is to take over. Its `ready` is not shown if it `goes_on` for
+    /// another, and it `lacks_handover` if that one left none.
+    pub async fn run(
+        mut self,
+        mut input: Input,
+        linger: Duration,
+        [goes_on, lacks_handover]: [bool; 2],
+    ) -> Result<Ended> {
         let ready = event::plain("ready", None).field("unsaved", &self.client.unsaved());
         let as_of =
             self.client.opened_apart().map(|date| humantime::format_rfc3339_seconds(date).to_string());
-        let ready = ready.optional("as_of", as_of);
+        let ready =
+            ready.optional("as_of", as_of).optional("unvouched", self.client.is_unvouched().then_some(true));
         self.answers
             .print(ready.optional("set_aside", Some(self.client.set_aside()).filter(|&edits| edits > 0)))?;
         for event in self.client.take_saved_before_opening() {
@@ -185,6 +193,13 @@ impl Session {
         }
         if self.client.opened_apart().is_none() {
             self.run_until(Some(FATE_PATIENCE), |it| !it.client.is_holding()).await?;
+        }
+        // The script has seen these edits, and would build on a layout without them.
+        if goes_on && self.client.set_aside() > 0 {
+            self.catch_up(ASIDE_PATIENCE).await?;
+            if let edits @ 1.. = self.client.set_aside() {
+                self.answers.print(event::plain("set_aside", None).field("edits", &edits))?;
+            }
         }
         if lacks_handover {
             self.client.doubt_renamed_ids();
@@ -383,6 +398,7 @@ impl Session {
             Ok(Command::SetOnline(online)) => {
                 self.online = online;
                 self.client.set_online(online);
+                self.rescue.set_online(&self.client, online);
                 event::plain(if online { "online" } else { "offline" }, id)
             }
         };

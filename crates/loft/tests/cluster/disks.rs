@@ -56,6 +56,29 @@ fn assert_waits_and_catches_up(logged: &str, harm: impl FnOnce(&Path, &Path)) {
 }
 
 #[test]
+fn a_server_that_restarts_while_a_neighbour_is_away_says_that_it_may_lack_edits() {
+    let mut cluster = Cluster::start(&["--sites", "1"]);
+    cluster.copy("a").save_box("A", 1);
+    ["a-1", "a-2"].into_iter().for_each(|name| cluster.kill(name));
+    cluster.restart("a-2");
+    let only = loft_cluster::ClusterFile { nodes: vec![cluster.node("a-2").clone()], ..cluster.file.clone() };
+    let file = cluster.dir().join("only.json");
+    only.write(&file).unwrap();
+    let said = |words: &str| {
+        let output = crate::yard::command(&file, words).stdin(std::process::Stdio::null()).output().unwrap();
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+    };
+    eventually("it serves", || cluster.status_of("a-2")["serving"] == true);
+    assert!(said("client --site a").contains(r#""unvouched":true"#));
+    for words in ["export --no-sync", "export --no-sync --where x=1"] {
+        assert!(said(words).contains("saved edits may be missing"), "{words}");
+    }
+    cluster.restart("a-1");
+    eventually("it is a witness", || cluster.status_of("a-2")["server"]["witness"] == true);
+    assert!(!said("client --site a").contains("unvouched") && !said("export --no-sync").contains("missing"));
+}
+
+#[test]
 fn a_wiped_server_catches_up_before_it_serves() {
     assert_waits_and_catches_up("Empty", |folder, _| fs::remove_dir_all(folder).unwrap());
 }

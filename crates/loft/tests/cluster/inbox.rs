@@ -150,3 +150,35 @@ fn lost_work_and_rejections_come_through_a_backup_and_can_be_restored_there() {
     ann.api.edit(set("A.y", 3));
     assert_eq!(ann.entries().len(), 0);
 }
+
+#[test]
+fn late_work_brings_its_shape_back_from_the_history_once_the_record_has_dropped_that() {
+    let cluster = Cluster::start(&["--sites", "1", "--servers", "1", "--disk-budget-mb", "32"]);
+    let [ann, bob] = ["ann", "bob"].map(|name| User::add(&cluster, name, "editor", "a-1"));
+    bob.api.edit(boxes(["V".into()]));
+    [5, 6]
+        .into_iter()
+        .for_each(|x| _ = bob.api.edit(json!({"op": "set", "values": {"V.x": x, "V.part": "KW-1"}})));
+    let late = ann.api.post("drafts?sync=true", &json!({"op": "set", "values": {"V.label": "Sea chest"}}));
+    bob.api.edit(json!({"op": "delete", "shape": "V"}));
+    for lot in 0..20 {
+        let label = || String::from_iter((0..2_000).map(|_| rand::random_range('0'..='z')));
+        let create =
+            |n| json!({"op": "create", "shape": format!("S{lot}_{n}"), "kind": "box", "label": label()});
+        let delete = |n| json!({"op": "delete", "shape": format!("S{lot}_{n}")});
+        bob.api.edit(json!({"op": "batch", "edits": Vec::from_iter((0..100).map(create))}));
+        bob.api.edit(json!({"op": "batch", "edits": Vec::from_iter((0..100).map(delete))}));
+        bob.entries();
+    }
+    ann.api.post("edits?timeout_ms=60000", &late);
+    let mut entries = Vec::new();
+    crate::harness::eventually("the entry names its shape", || {
+        entries = ann.entries();
+        entries.first().is_some_and(|it| it["shape"] == "V")
+    });
+    assert_eq!(only(&entries, ["sure", "deleted"]), json!([[false, true]]), "only the history's is not sure");
+    run(&ann.file, &["inbox", "--restore", key(&entries[0])]);
+    let mut copy = cluster.copy("a");
+    let values = ["V.label", "V.part", "V.x", "V.w"].map(|it| copy.sync().get(it));
+    assert_eq!(json!(values), json!(["Sea chest", "KW-1", 6, 100]));
+}

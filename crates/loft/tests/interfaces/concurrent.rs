@@ -215,3 +215,35 @@ fn a_laptop_from_beyond_the_reach_keeps_its_move_and_is_told() {
     desk.sees(json!({"A.x": 1000, "B.x": 5000}));
     assert_eq!(laptop.client.wait_for(|line| line["event"] == "belated").unwrap()["edits"], 2);
 }
+
+#[test]
+fn a_value_that_may_have_missed_an_edit_from_beyond_the_reach_stops_a_release_until_it_is_set_again() {
+    let yard = Yard::with(&["--sites", "3", "--servers", "1", "--disk-budget-mb", "1"]);
+    let [mut laptop, mut desk, _] = apart(&yard, |user| {
+        user.boxes("A B C");
+        user.define("ab", "B.x = A.x + 50");
+        user.define("ac", "C.y = A.y + 50");
+        user.remove("ac");
+    });
+    laptop.set(json!({"A.x": 100}));
+    desk.go("online");
+    desk.sync();
+    desk.remove("ab");
+    for round in 0..3 {
+        (0..10).for_each(|step| desk.set(json!({"A.label": format!("{round}{step}").repeat(8_000)})));
+        desk.boxes(&format!("T{round}"));
+        desk.delete(&format!("T{round}"));
+        desk.sync();
+    }
+    converge(&mut [&mut laptop, &mut desk]);
+    laptop.client.wait_for(|line| line["event"] == "belated").unwrap();
+    desk.sees(json!({"A.x": 100, "B.x": 50}));
+    let run = |words: &[&str]| yard.command(words).output().unwrap();
+    let listed: serde_json::Value = serde_json::from_slice(&run(&["problems", "--json"]).stdout).unwrap();
+    assert_eq!((&listed["count"], &listed["problems"][0]["name"]), (&json!(1), &json!("belated:B.x")));
+    let refusal = String::from_utf8(run(&["release", "create", "r"]).stderr).unwrap();
+    assert!(refusal.contains("nothing was released") && refusal.contains("belated:B.x"), "{refusal}");
+    desk.set(json!({"B.x": 50}));
+    desk.sync();
+    assert!(run(&["release", "create", "r"]).status.success());
+}

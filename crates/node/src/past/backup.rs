@@ -52,8 +52,10 @@ async fn origin(call: Call, State(node): State<Arc<Node>>) -> Result<Json<Option
 
 async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Response, Problem> {
     call.user.require(Role::Administrator)?;
+    let is_last_resort = call.take_flag("last_resort")? && !inspect(&node, Server::status).await?.readable;
     catch_up(&node, &mut call).await?;
-    let (live, stores) = (crate::live::of(&node), node.past.stores()?);
+    let live = if is_last_resort { crate::live::as_it_is(&node) } else { crate::live::of(&node) };
+    let stores = node.past.stores()?;
     // Another server may have a disk that answers.
     let (here, there) = (node.clone(), stores.clone());
     let flush = move || here.past.shown.empty_into(&there.history).and_then(|()| there.history.flush());
@@ -62,10 +64,13 @@ async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Respons
     let is_bare =
         inspect(&node, |it| it.register().is_some_and(|it| sister::doubtful_seed(it).is_none())).await?;
     let found = match &call.without[..] {
+        _ if is_last_resort => None,
         [] => None,
         sites => Some(call.in_time("the other sites to answer", absence::seek(&node, sites)).await?),
     };
-    let is_synced = found.is_none() && timeout(SYNC_PATIENCE, live.sync()).await.ok().transpose()?.is_some();
+    let is_synced = found.is_none()
+        && !is_last_resort
+        && timeout(SYNC_PATIENCE, live.sync()).await.ok().transpose()?.is_some();
     let turn = releases::layout_turn(&node).await;
     let extent = inspect(&node, Server::extent).await?;
     let settled = match is_synced {

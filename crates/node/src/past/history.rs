@@ -78,6 +78,19 @@ fn present(layout: &Layout, name: &str) -> Option<Present> {
     })
 }
 
+/// See [`loft_api::Host::graves`].
+pub(crate) async fn graves(
+    node: &Arc<Node>,
+    shapes: Vec<Id>,
+) -> Result<Vec<loft_settlement::lost::Grave>, Problem> {
+    let (here, stores) = (node.clone(), node.past.stores()?);
+    let found = node.past.with_history(move || {
+        here.past.shown.empty_into(&stores.history)?;
+        shapes.into_iter().filter_map(|shape| stores.history.grave_of(shape).transpose()).collect()
+    });
+    found.await.map_err(disk_problem)
+}
+
 async fn history(mut call: Call, State(node): State<Arc<Node>>) -> Result<Json, Problem> {
     let name =
         call.take("shape", "a shape's id", |it| (it.len() <= 2 * MAX_NAME_BYTES).then(|| it.to_owned()))?;

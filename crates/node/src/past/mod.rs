@@ -42,6 +42,7 @@ use tokio::sync::{Semaphore, oneshot};
 
 pub use self::aside::download;
 pub(crate) use self::cabinet::{Files, Inventory};
+pub(crate) use self::history::graves;
 pub use self::seeds::{Restore, create_seeded_folder, seed_of_backup};
 pub use self::sister::seed_of_release;
 pub(crate) use self::writers::is_nowhere;

@@ -79,6 +79,10 @@ impl Host for Desk<'_> {
         &self.cx.replica.ledger().writers
     }
 
+    fn is_unvouched(&self) -> bool {
+        self.cx.is_unvouched
+    }
+
     fn level(&self) -> loft_wire::Level {
         self.cx.replica.ledger().level()
     }

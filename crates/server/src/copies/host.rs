@@ -41,6 +41,8 @@ pub trait Host {
     fn level(&self) -> loft_wire::Level;
     /// The cluster's record of forks.
     fn forked(&self) -> Forked;
+    /// Whether its server [may lack](ToCopy::Unvouched) edits that it had saved.
+    fn is_unvouched(&self) -> bool;
     /// Whether so much waits to be saved that no more is taken.
     fn is_behind(&self) -> bool;
     /// How long an edit that was sent to another node may take to be heard of here, before its spare is saved.

@@ -17,8 +17,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use bytes::Bytes;
 use loft_layout::Op;
 use loft_wire::{
-    Author, Dialled, Forked, HEARTBEAT_US, Hello, InboxRequest, Last, MAX_AHEAD_US, MAX_LIST_ITEMS, Permit,
-    Position, ToCopy, ToServer, Vector, Whose,
+    Author, Dialled, Forked, HEARTBEAT_US, Hello, InboxRequest, Last, Level, MAX_AHEAD_US, MAX_LIST_ITEMS,
+    Permit, Position, ToCopy, ToServer, Vector, Whose,
 };
 
 use super::feed::Run;
@@ -89,6 +89,8 @@ pub(super) struct Session {
     /// When it was last asked to move.
     pub nudged_us: u64,
     told_time_us: u64,
+    /// Whether it was last told that the server is unvouched, if its program can be.
+    told_unvouched: Option<bool>,
 }
 
 pub(super) fn message_bytes(message: &ToServer) -> usize {
@@ -105,6 +107,11 @@ pub(super) fn message_bytes(message: &ToServer) -> usize {
 }
 
 impl Session {
+    /// Whether it can send no edit.
+    pub fn only_reads(&self) -> bool {
+        self.writers.is_empty() && !self.is_relay && !self.is_depositor()
+    }
+
     /// Answers its `Has`, unless a missing server could still change the answer.
     pub fn answer_sought(&mut self, host: &mut impl Host, has_missing: bool) {
         if let Some(vector) = self.sought.take_if(|it| !has_missing || host.visible().covers(it)) {
@@ -137,6 +144,8 @@ impl Session {
             held_up: None,
             held_up_bytes: 0,
             told_time_us: host.now_us(),
+            told_unvouched: (hello.level >= Level::UNVOUCHED && hello.purpose != Dialled::Second)
+                .then_some(false),
         }
     }
 
@@ -223,6 +232,7 @@ impl Session {
             self.pay(host);
         }
         self.tell_of_forks(host);
+        self.tell_if_unvouched(host);
         self.send(host, &ToCopy::CaughtUp);
         (self.stage, self.is_open) = (Stage::Live, true);
         host.note(News::CaughtUp { by_snapshot: !snapshot.is_empty() });
@@ -250,6 +260,14 @@ impl Session {
     pub fn answer_sync(&mut self, host: &mut impl Host, id: u64, mended_upto: u64) {
         self.tell_of_forks(host);
         self.send(host, &ToCopy::Synced { id, mended_upto });
+    }
+
+    fn tell_if_unvouched(&mut self, host: &mut impl Host) {
+        let is_unvouched = host.is_unvouched();
+        if self.told_unvouched == Some(!is_unvouched) && host.level() >= Level::UNVOUCHED {
+            self.told_unvouched = Some(is_unvouched);
+            self.send(host, &ToCopy::Unvouched(is_unvouched));
+        }
     }
 
     fn tell_of_forks(&mut self, host: &mut impl Host) {
@@ -409,6 +427,9 @@ impl Session {
     }
 
     pub fn keep_alive(&mut self, host: &mut impl Host, heartbeat: &ToCopy) {
+        if self.is_live() {
+            self.tell_if_unvouched(host);
+        }
         let now_us = host.now_us();
         if self.outlet.is_quiet(host, self.is_second)
             || now_us.saturating_sub(self.told_time_us) >= TIME_INTERVAL_US

@@ -32,6 +32,11 @@ impl Server {
         self.problem().is_none()
     }
 
+    /// Whether it may lack edits that it had saved before it started, since a neighbour that could tell has been away.
+    pub fn is_unvouched(&self) -> bool {
+        self.cx.is_unvouched
+    }
+
     /// The register after the visible rulings, once the server has caught up.
     pub fn register(&self) -> Option<&Arc<Register>> {
         self.cx.is_member().then(|| &self.cx.replica.ledger().rulings.register)
@@ -117,6 +122,7 @@ impl Server {
                 _ => Role::Member,
             },
             serving: problem.is_none(),
+            readable: self.inability(false).is_none(),
             problem,
             witness: cx.is_witness,
             unfinished: self.unfinished(),

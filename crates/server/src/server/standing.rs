@@ -58,6 +58,16 @@ impl Server {
         self.clock.doubt_us
     }
 
+    /// Call it before copies are served.
+    pub(super) fn note_if_unvouched(&mut self) {
+        let cx = &self.cx;
+        let is_away = |peer| cx.config.is_near(peer) && !cx.reaches(peer);
+        self.cx.is_unvouched = cx.is_member()
+            && !cx.is_witness
+            && !self.phase.has_forgotten_nothing()
+            && (cx.is_unvouched || cx.config.expected_peers().any(is_away));
+    }
+
     pub(super) fn tick_standing(&mut self) {
         self.become_witness();
         let cx = &mut self.cx;

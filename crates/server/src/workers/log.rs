@@ -29,6 +29,8 @@ pub(crate) struct LogTask {
     pub condition: Option<Condition>,
     /// The segments before this one may then be removed.
     pub first_kept: Option<u64>,
+    /// Whether this disk alone makes an edit saved, so that no peer would miss a commit that it drops.
+    pub is_alone: bool,
 }
 
 impl LogTask {
@@ -126,7 +128,7 @@ impl Log {
             None => {}
         }
         let sum = self.unsynced.get_or_insert_default();
-        sum.held = task.held;
+        (sum.held, sum.is_alone) = (task.held, sum.is_alone || task.is_alone);
         sum.consensus_ticket = task.consensus_ticket.or(sum.consensus_ticket);
         sum.first_kept = task.first_kept.or(sum.first_kept);
         Ok(())
@@ -135,6 +137,9 @@ impl Log {
     pub fn sync(&mut self) -> Result<Option<Synced>, Failure> {
         let Some(task) = self.unsynced.take() else { return Ok(None) };
         self.store.sync()?;
+        if task.is_alone {
+            self.store.sync_mark()?;
+        }
         if self.store.end().offset >= self.segment_bytes {
             self.finished_bytes += self.store.end().offset;
             self.store.roll()?;

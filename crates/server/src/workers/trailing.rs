@@ -436,6 +436,9 @@ impl Settler {
             if let Some(Cutting { cut, number, loaded, draft, .. }) = self.cutting.take_if(can_end) {
                 let Settlement { corrections, overdue, belated, rows } =
                     self.library.cut(&mut self.trailing, number, &cut)?;
+                if cut.level >= loft_wire::Level::BELATED_PROBLEMS {
+                    self.trailing.doubt_keeps(&belated);
+                }
                 draft.into_iter().for_each(|draft| self.record = draft);
                 self.write_record(rows, &cut)?;
                 self.place.done = loaded;

@@ -258,6 +258,18 @@ impl Cluster {
         copy
     }
 
+    /// The same for one that names no writer, as a read through the API does.
+    pub fn open_reader(&mut self, server: usize) -> usize {
+        let copy = self.copies.len();
+        self.copies.push(Copy::new(copy as u64 + 1));
+        self.starts += 1;
+        let hello = Hello { writers: Vec::new(), ..self.copies[copy].dial(server, self.starts) };
+        let (now, id) = (self.now(server), self.starts);
+        self.parts(server).0.handle_hello(now, id, hello);
+        self.until("the copy has caught up", |it| it.copies[copy].is_caught_up);
+        copy
+    }
+
     pub fn connect(&mut self, copy: usize, server: usize) {
         self.starts += 1;
         let (hello, now) = (self.copies[copy].dial(server, self.starts), self.now(server));

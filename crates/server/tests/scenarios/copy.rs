@@ -47,6 +47,7 @@ pub struct Copy {
     decoder: Decoder,
     unpacker: Unpacker,
     pub is_caught_up: bool,
+    pub is_unvouched: bool,
     pub is_open: bool,
     pub snapshots: usize,
     /// Those that it has yet to answer.
@@ -96,6 +97,7 @@ impl Copy {
             decoder: Decoder::default(),
             unpacker: Unpacker::default(),
             is_caught_up: false,
+            is_unvouched: false,
             is_open: false,
             snapshots: 0,
             probes: 0,
@@ -222,6 +224,7 @@ impl Copy {
                 self.withheld.0.join(&vector);
                 self.withheld.1 = sendings;
             }
+            ToCopy::Unvouched(is_unvouched) => self.is_unvouched = is_unvouched,
             ToCopy::Probe => self.probes += 1,
             message @ (ToCopy::Relay(_)
             | ToCopy::Unused

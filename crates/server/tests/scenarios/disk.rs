@@ -10,6 +10,12 @@ use loft_store::{Disk, DiskFile, Folder, Stamp};
 
 thread_local! {
     static BYTES_READ: Cell<usize> = const { Cell::new(0) };
+    static IS_MARK_SYNCED: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether the last write of a file `mark` on such a disk would outlast a loss of power.
+pub fn is_mark_synced() -> bool {
+    IS_MARK_SYNCED.get()
 }
 
 /// From the disks whose size is limited.
@@ -19,7 +25,8 @@ pub fn bytes_read_by(work: impl FnOnce()) -> usize {
     BYTES_READ.get()
 }
 
-struct Counted(Box<dyn DiskFile>);
+/// With whether it is the file `mark`.
+struct Counted(Box<dyn DiskFile>, bool);
 
 impl DiskFile for Counted {
     fn size_bytes(&self) -> io::Result<u64> {
@@ -32,6 +39,7 @@ impl DiskFile for Counted {
     }
 
     fn write_at(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        IS_MARK_SYNCED.set(IS_MARK_SYNCED.get() && !self.1);
         self.0.write_at(offset, bytes)
     }
 
@@ -40,6 +48,7 @@ impl DiskFile for Counted {
     }
 
     fn sync(&mut self) -> io::Result<()> {
+        IS_MARK_SYNCED.set(IS_MARK_SYNCED.get() || self.1);
         self.0.sync()
     }
 }
@@ -77,7 +86,7 @@ impl Disk for SmallDisk {
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
-        Ok(Box::new(Counted(self.folder.open(name)?)))
+        Ok(Box::new(Counted(self.folder.open(name)?, name == "mark")))
     }
 
     /// Every new file ends with one, that of the manifest if not its own.

@@ -107,6 +107,29 @@ fn a_server_that_was_rolled_back_unseen_serves_what_it_had_saved() {
 }
 
 #[test]
+fn such_a_server_tells_its_copies_that_it_may_lack_edits_until_it_has_them() {
+    let (mut cluster, far) = rolled_back_unseen();
+    let near = cluster.open(1);
+    assert_eq!([near, far].map(|it| cluster.copies[it].is_unvouched), [true, false]);
+    cluster.start(0);
+    cluster.until("the doubt is over", |it| !it.copies[near].is_unvouched);
+    assert_eq!(cluster.copies[near].get("A.x"), Some(1));
+}
+
+#[test]
+fn a_server_that_is_alone_at_its_site_makes_its_mark_durable_before_it_acknowledges() {
+    for (servers, is_due) in [(1, true), (3, false)] {
+        let mut cluster = Cluster::unstarted(1, servers, |_| {});
+        cluster.nodes[0].disk_bytes = Some(1 << 40);
+        cluster.servers().for_each(|server| cluster.boot(server, true));
+        cluster.until("it serves", |it| it.status(0).serving);
+        let copy = cluster.open(0);
+        cluster.save(copy, create("A", 1));
+        assert_eq!(crate::disk::is_mark_synced(), is_due);
+    }
+}
+
+#[test]
 fn a_restarted_server_advises_a_replacement_only_while_there_is_an_arbiter_to_make_it() {
     let (mut cluster, _) = rolled_back_unseen();
     assert!(cluster.status(1).awaits.unwrap().ends_with("or replace it and write it off"));

@@ -75,6 +75,24 @@ fn a_full_disk_has_room_left_for_the_volumes_of_the_cut_that_ends_the_wait() {
 }
 
 #[test]
+fn a_server_that_only_lacks_room_for_edits_goes_on_serving_those_who_only_read() {
+    let (mut cluster, west, _) = unequal(scaled);
+    cluster.isolate(&[6, 7, 8]);
+    let (writer, mut step) = (cluster.open(3), 0);
+    while cluster.status(3).serving {
+        step += 1;
+        let values = vec![("C.label".into(), Value::Text(format!("{step:>8000}")))];
+        cluster.save(west, Request::Set { values });
+        cluster.run(SECOND / 10);
+    }
+    let reader = cluster.open_reader(3);
+    cluster.save(west, set("A.x", 9));
+    cluster.run(SECOND);
+    assert!(cluster.status(3).readable && cluster.copies[writer].error.is_some());
+    assert_eq!((cluster.copies[reader].get("A.x"), &cluster.copies[reader].error), (Some(9), &None));
+}
+
+#[test]
 fn a_volume_that_is_larger_than_all_that_is_kept_is_never_written() {
     heal(flooded_during_a_cut(scaled));
 }

@@ -26,6 +26,11 @@ impl Shape {
         Self { handle: Handle::first(identity), name: derived("deleted", &format!("{identity:?}")) }
     }
 
+    /// Whether no grave has said more of it.
+    pub fn is_nameless(&self) -> bool {
+        *self == Self::gone(self.identity())
+    }
+
     /// Its identity.
     pub fn identity(&self) -> Id {
         self.handle.shape

@@ -124,6 +124,26 @@ fn backups_under_one_name_all_stay_and_the_name_is_the_newest() {
 }
 
 #[test]
+fn the_last_server_left_gives_a_backup_though_it_cannot_save() {
+    let mut old = Cluster::start(&["--sites", "1"]);
+    let mut copy = old.copy_of("a-1");
+    copy.save_box("A", 7);
+    copy.sync();
+    ["a-2", "a-3"].into_iter().for_each(|name| old.kill(name));
+    crate::harness::eventually("it cannot save", || old.status_of("a-1")["serving"] == false);
+    assert!(run_incomplete(&old, "backup create last").contains("may be missing"));
+    let new = Cluster::start(&[
+        "--sites",
+        "1",
+        "--servers",
+        "1",
+        "--restore",
+        beside(&old, "last").to_str().unwrap(),
+    ]);
+    assert_eq!(new.copy("a").get("A.x"), 7);
+}
+
+#[test]
 fn the_last_site_left_can_be_backed_up_with_definitions_that_have_no_verdict() {
     let mut old = Cluster::start(&["--servers", "1"]);
     let mut copy = old.copy("c");
