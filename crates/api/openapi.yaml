@@ -1918,6 +1918,7 @@ components:
         where: { type: string, description: "The query for its shapes, unless it has all." }
         exact: { type: boolean, description: "Without it, the release is older than 0.5.0, and its query rounds a text to 0.001 to compare it with a number." }
         allowances: { type: boolean, description: "Without it, the release is older than 0.6.0, and its bills have no column of that name." }
+        context: { type: boolean, description: "Without it, the release is from before level 9, and keeps the spools, cuts and layout file that 0.6.0 gave it." }
         doubt: { type: string, description: A sentence about a name in that query that was perhaps misspelt. }
         without: { type: array, items: { type: string }, description: The sites that it lacks. }
         since: { type: object, additionalProperties: { type: string, format: date-time }, description: "For each, since when." }
@@ -1948,6 +1949,10 @@ components:
           type: array
           description: Those that are `added` or `changed` are to be made. One that has only been moved or turned is not listed.
           items: { type: object, required: [spool, how], properties: { spool: { type: string }, how: { enum: [added, changed, removed] } } }
+        renamed_spools:
+          type: array
+          description: If just one side is a release from before level 9, the spools that still serve and have another name.
+          items: { type: object, required: [spool, was], properties: { spool: { type: string }, was: { type: string } } }
         furthest: { type: number, description: The largest `distance`. }
         shapes:
           type: array

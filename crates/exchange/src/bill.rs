@@ -11,6 +11,7 @@ use loft_piping::{Cutting, Derived, Fittings, Form, Item, Works};
 use loft_query::{Matcher, Query};
 
 use crate::allowances::{allowances_of, remark_on};
+use crate::context::Widened;
 use crate::export::parts::{ERROR, guarded, write_rows};
 use crate::spools::Making;
 use crate::{Caveat, Exported, Imprint, Shortfall, lacks};
@@ -199,16 +200,20 @@ impl Bill {
         let part = stock.part.or(since.and_then(|it| it.part));
         let shapes = self.shapes(stock.layout, part);
         let (mut counted, mut unplaced) = (shapes.len(), self.unplaced(stock.layout, part, &shapes));
+        let wide = Widened::of(stock.layout, &self.lacks);
+        let (layout, lacks) = Widened::or(&wide, stock.layout, &self.lacks);
+        let shapes = Vec::from_iter(shapes.iter().filter_map(|it| layout.shape_with(it.id())));
+        let fittings = lacks::fittings(layout, lacks);
         let (own, mut rows) = match (self.listing, since) {
             (Listing::Cuts | Listing::Spools, Some(_)) => {
                 return refuse("only a bill can be a difference".into());
             }
-            (Listing::Spools, None) => return self.spools(stock, shapes, output),
+            (Listing::Spools, None) => return self.spools(stock, &fittings, shapes, output),
             (Listing::Cuts, None) => {
-                ([&CUTS[..], &[SPOOL], &DETAILS[2..]].concat(), self.cuts(stock.layout, &shapes))
+                ([&CUTS[..], &[SPOOL], &DETAILS[2..]].concat(), self.cuts(stock.layout, &fittings, &shapes))
             }
             (Listing::Totals, None) => {
-                let totals = self.totals(stock.layout, &shapes).into_iter();
+                let totals = self.totals(stock.layout, &fittings, &shapes).into_iter();
                 (
                     [&TOTALS[..], &DETAILS].concat(),
                     totals.map(|(key, total)| self.row(key, &[total])).collect(),
@@ -218,8 +223,10 @@ impl Bill {
                 let earlier = self.shapes(since.layout, since.part.or(stock.part));
                 counted += earlier.len();
                 unplaced = unplaced.or(self.unplaced(since.layout, since.part.or(stock.part), &earlier));
-                let rows =
-                    self.differences(self.totals(since.layout, &earlier), self.totals(stock.layout, &shapes));
+                let rows = self.differences(
+                    self.totals(since.layout, &Fittings::of(since.layout), &earlier),
+                    self.totals(stock.layout, &fittings, &shapes),
+                );
                 ([&TOTALS[..], &SIDES, &DETAILS].concat(), rows)
             }
         };
@@ -273,8 +280,14 @@ impl Bill {
         self.query.as_ref()
     }
 
-    fn spools(&self, stock: &Stock, shapes: Vec<ShapeView>, mut output: impl Write) -> io::Result<Exported> {
-        let (count, making) = (shapes.len(), Making::of(stock.layout, shapes, &self.lacks));
+    fn spools<'a>(
+        &self,
+        stock: &Stock,
+        fittings: &Fittings<'a>,
+        shapes: Vec<ShapeView<'a>>,
+        mut output: impl Write,
+    ) -> io::Result<Exported> {
+        let (count, making) = (shapes.len(), Making::with(fittings, shapes));
         let [name, digest] = IMPRINTS[0];
         let release = stock.release.as_ref();
         let list = making
@@ -387,9 +400,13 @@ impl Bill {
         shares
     }
 
-    fn totals(&self, layout: &Layout, shapes: &[ShapeView]) -> BTreeMap<Vec<Cell>, Total> {
-        let (fittings, mut totals) = (lacks::fittings(layout, &self.lacks), BTreeMap::new());
-        let key = self.key(layout);
+    fn totals<'a>(
+        &self,
+        layout: &Layout,
+        fittings: &Fittings<'a>,
+        shapes: &[ShapeView<'a>],
+    ) -> BTreeMap<Vec<Cell>, Total> {
+        let (key, mut totals) = (self.key(layout), BTreeMap::new());
         for shapes in shapes.chunks(MOST_AT_ONCE) {
             let shares =
                 fittings.for_each(shapes, |fittings, shape| self.shares(fittings, shape, key(shape)));
@@ -429,12 +446,11 @@ impl Bill {
         after.into_iter().filter_map(row).collect()
     }
 
-    fn cuts(&self, layout: &Layout, shapes: &[ShapeView]) -> Vec<Vec<Cell>> {
+    fn cuts<'a>(&self, layout: &Layout, fittings: &Fittings<'a>, shapes: &[ShapeView<'a>]) -> Vec<Vec<Cell>> {
         let pipes = Vec::from_iter(shapes.iter().copied().filter(|shape| shape.kind() == PIPE_KIND));
         let key = self.key(layout);
-        let fittings = lacks::fittings(layout, &self.lacks);
         let works =
-            Works::of(&fittings, &Vec::from_iter(pipes.iter().copied().filter(|&it| spec_of(it).is_some())));
+            Works::of(fittings, &Vec::from_iter(pipes.iter().copied().filter(|&it| spec_of(it).is_some())));
         let rows = fittings.for_each(&pipes, |fittings, pipe| {
             let (mut key, cutting) = (key(pipe), fittings.cutting(pipe));
             cutting.iter().filter_map(|it| it.row).for_each(|row| self.complete(&mut key, PIPE_KIND, row));

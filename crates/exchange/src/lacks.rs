@@ -1,5 +1,4 @@
-//! The shapes outside a part that decide how its pipes are cut. Its layout file names them, so it has the part's cut list or
-//! says that it cannot.
+//! The shapes outside a part that decide how its pipes are cut. Its layout file names them, and has its [context](crate::context).
 
 use loft_formats::Lack;
 use loft_layout::raw::PIPE_KIND;
@@ -27,8 +26,14 @@ pub(crate) fn complete_part(layout: &Layout, earlier: &[Lack], is_held: &mut [bo
         return Vec::new();
     }
     let is_outside = |shape: &ShapeView| !is_held[shape.slot() as usize];
-    let found = fittings(layout, earlier).for_each(&pipes, |fittings, pipe| {
-        let lack = |name: &str, span| Lack { fitting: name.into(), pipe: pipe.name().into(), span };
+    let all = fittings(layout, earlier);
+    let found = all.for_each(&pipes, |fittings, pipe| {
+        let lack = |name: &str, span| Lack {
+            fitting: name.into(),
+            pipe: pipe.name().into(),
+            span,
+            context: Vec::new(),
+        };
         if spec_of(pipe).is_none() {
             let outside =
                 fittings.bearing_on(pipe.slot()).filter(|it| it.fitting.as_ref().is_none_or(is_outside));
@@ -41,5 +46,6 @@ pub(crate) fn complete_part(layout: &Layout, earlier: &[Lack], is_held: &mut [bo
         (rows, others.iter().map(ShapeView::name).chain(lacked).map(|name| lack(&name, None)).collect())
     });
     found.iter().flat_map(|it| &it.0).for_each(|row| is_held[row.slot() as usize] = true);
-    found.into_iter().flat_map(|it| it.1).collect()
+    let named = found.into_iter().flat_map(|it| it.1).collect();
+    if layout.is_as_in_0_6_0() { named } else { crate::context::of_part(layout, &all, is_held, named) }
 }

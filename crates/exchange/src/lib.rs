@@ -23,6 +23,7 @@
 mod absence;
 mod allowances;
 mod bill;
+mod context;
 mod drawio;
 mod export;
 mod facings;

@@ -1,12 +1,12 @@
 //! The spools of a layout or of a part, as a list, and as the differences between two layouts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use loft_formats::{Lack, ObjectWriter};
 use loft_layout::raw::PIPE_KIND;
 use loft_layout::{Layout, Reading, ShapeView, Value};
 use loft_piping::spec::spec_of;
-use loft_piping::{Component, Item, Spool, Works};
+use loft_piping::{Component, Fittings, Item, Spool, Works};
 use rustc_hash::FxHashSet;
 
 use crate::{Shortfall, lacks};
@@ -28,11 +28,13 @@ impl<'a> Making<'a> {
         shapes: impl IntoIterator<Item = ShapeView<'a>>,
         lacks: &'a [Lack],
     ) -> Self {
+        Self::with(&lacks::fittings(layout, lacks), shapes)
+    }
+
+    pub(crate) fn with(fittings: &Fittings<'a>, shapes: impl IntoIterator<Item = ShapeView<'a>>) -> Self {
         let pipes = Vec::from_iter(shapes.into_iter().filter(|it| it.kind() == PIPE_KIND));
-        let (works, slots) = (
-            Works::of(&lacks::fittings(layout, lacks), &pipes),
-            FxHashSet::from_iter(pipes.iter().map(ShapeView::slot)),
-        );
+        let (works, slots) =
+            (Works::of(fittings, &pipes), FxHashSet::from_iter(pipes.iter().map(ShapeView::slot)));
         let is_made = works
             .spools
             .iter()
@@ -48,9 +50,7 @@ impl<'a> Making<'a> {
     /// Whether a component is in one of its spools, or is loose and on one of its pipes.
     pub(crate) fn is_wanted(&self, at: usize) -> bool {
         let component = &self.works.components[at];
-        component
-            .spool
-            .map_or_else(|| self.slots.contains(&component.pipe.slot()), |spool| self.is_made[spool])
+        component.spool.map_or_else(|| self.slots.contains(&component.owner), |spool| self.is_made[spool])
     }
 
     /// What people call a component, with no size.
@@ -90,7 +90,7 @@ impl<'a> Making<'a> {
 }
 
 /// How a spool differs between two layouts.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 pub enum Remake {
     /// Only the earlier has it.
     Removed,
@@ -98,6 +98,8 @@ pub enum Remake {
     Added,
     /// The earlier one cannot serve as the later.
     Changed,
+    /// It serves, and had this other name, since just one of the two layouts is a release from before level 9.
+    Renamed(String),
 }
 
 /// A layout, and which of its shapes are compared.
@@ -109,13 +111,34 @@ pub fn spools_to_remake(sides: [Side; 2]) -> Option<Vec<(String, Remake)>> {
     let [old, new] = sides.map(|(layout, has)| {
         Making::of(layout, layout.shapes().filter(|&it| has(it) && spec_of(it).is_some()), &[])
     });
-    let mut earlier = BTreeMap::from_iter(old.spools().map(|it| (&it.name, it)));
-    let mut found = Vec::from_iter(new.spools().filter_map(|spool| match earlier.remove(&spool.name) {
-        None => Some((spool.name.clone(), Remake::Added)),
-        Some(it) => {
-            (!old.works.serves_as(it, &new.works, spool)).then(|| (spool.name.clone(), Remake::Changed))
-        }
-    }));
-    found.extend(earlier.into_keys().map(|name| (name.clone(), Remake::Removed)));
+    let serves = |earlier: &Spool, later: &Spool| old.works.serves_as(earlier, &new.works, later);
+    let mut earlier = BTreeMap::<_, Vec<_>>::new();
+    old.spools().for_each(|it| earlier.entry(&it.name).or_default().push(it));
+    let mut later = Vec::from_iter(new.spools());
+    later.retain(|spool| {
+        let namesakes = earlier.get_mut(&spool.name);
+        namesakes.and_then(|all| all.extract_if(.., |it| serves(it, spool)).next()).is_none()
+    });
+    let mut earlier = Vec::from_iter(earlier.into_values().flatten());
+    let mut found = Vec::new();
+    if sides[0].0.is_as_in_0_6_0() != sides[1].0.is_as_in_0_6_0() {
+        let pipes = |works: &Works, spool| {
+            BTreeSet::from_iter(works.pipes_of(spool).iter().map(|it| it.name().into_owned()))
+        };
+        let mut by_pipes = BTreeMap::<_, Vec<_>>::new();
+        earlier.into_iter().for_each(|it| by_pipes.entry(pipes(&old.works, it)).or_default().push(it));
+        later.retain(|spool| {
+            let alike = by_pipes.get_mut(&pipes(&new.works, spool));
+            let same = alike.and_then(|all| all.extract_if(.., |it| serves(it, spool)).next());
+            found.extend(same.map(|it| (spool.name.clone(), Remake::Renamed(it.name.clone()))));
+            same.is_none()
+        });
+        earlier = by_pipes.into_values().flatten().collect();
+    }
+    let mut left = BTreeSet::from_iter(earlier.iter().map(|it| &it.name));
+    let remake =
+        |it: &Spool| (it.name.clone(), if left.remove(&it.name) { Remake::Changed } else { Remake::Added });
+    found.extend(later.into_iter().map(remake));
+    found.extend(left.into_iter().map(|name| (name.clone(), Remake::Removed)));
     Some(found)
 }

@@ -91,7 +91,11 @@ impl Tally {
         for kind in &self.misspelt_kinds {
             report.note("kinds that are drawn as boxes, since they are not spelt as Loft's are", kind);
         }
-        for Lack { fitting, pipe, .. } in &self.lacks {
+        for Lack { fitting, pipe, context, .. } in &self.lacks {
+            if !context.is_empty() {
+                report.note("shapes outside it that its cuts depend on, and that are not imported", fitting);
+                continue;
+            }
             report.note("fittings of its pipes that the file lacks", format_args!("{fitting} in {pipe}"));
         }
         report.lacks = self.lacks;

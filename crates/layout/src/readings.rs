@@ -60,6 +60,16 @@ impl ShapeView<'_> {
 }
 
 impl Layout {
+    /// Has its piping cut, named and checked by the rules of 0.6.0, which made it as a release. No snapshot says so.
+    pub fn read_as_in_0_6_0(&mut self) {
+        self.is_as_in_0_6_0 = true;
+    }
+
+    /// Whether it is read so.
+    pub fn is_as_in_0_6_0(&self) -> bool {
+        self.is_as_in_0_6_0
+    }
+
     /// Whether some attributes count.
     #[inline]
     pub fn reads(&self, reading: Reading) -> bool {

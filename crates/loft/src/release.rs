@@ -180,6 +180,7 @@ async fn open(remote: &Remote, name: &str) -> Result<(Layout, Format, Release)> 
     let recorded = release.contents.digest;
     let snapshot = remote.call(|node| node.get(&format!("releases/{name}/snapshot"))).await?.bytes().await?;
     let mut layout = Layout::load(&snapshot).with_context(|| format!("cannot load release {name}"))?;
+    release.ready(&mut layout);
     if recorded.is_of_shown_only(&layout) {
         return Ok((layout, Format::ShownJsonl, release));
     }

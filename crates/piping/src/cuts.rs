@@ -6,12 +6,13 @@ use loft_layout::raw::PIPE_KIND;
 use loft_layout::{Crew, Layout, Reading, ShapeView};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::Plant;
 use crate::astray::is_fitting;
-use crate::nearby::Atlas;
+use crate::geometry::{ROUNDING, grown};
+use crate::nearby::{Atlas, Sort};
 use crate::seats::Seat;
-use crate::shop::{Cutting, Piece};
+use crate::shop::{Cutting, Piece, WIDEST_GASKET};
 use crate::spec::{Row, spec_of};
+use crate::{Plant, ShapePiping};
 
 /// So many pipes are one job for a thread.
 const JOB_LENGTH: usize = 256;
@@ -131,6 +132,27 @@ impl<'a> Fittings<'a> {
             |it| [it.inputs, it.sequels].concat(),
         );
         slots.sort_unstable_by_key(|&it| plant.raw().shape_id(it));
+        slots.dedup();
+        slots.into_iter().filter_map(|it| plant.layout.shape_at(it)).collect()
+    }
+
+    /// All that a pipe or a fitting is tied to or touches, with the rows of the pipes among those. Any other shape has none.
+    pub fn neighbours_of(&self, shape: ShapeView<'a>) -> Vec<ShapeView<'a>> {
+        let (plant, slot) = (self.plant, shape.slot());
+        let Some((sort, area)) = plant.extent(slot) else { return Vec::new() };
+        let mut slots = Vec::from_iter(shape.tied_slots());
+        slots.extend(match sort {
+            Sort::Pipe => Vec::from_iter(
+                plant.seats(&self.atlas, slot).iter().filter_map(|it| Some(it.fitting?.slot())),
+            ),
+            Sort::Fitting => {
+                let near = |sort| plant.few_within(&self.atlas, grown(area, WIDEST_GASKET + ROUNDING), sort);
+                [Sort::Pipe, Sort::Fitting].map(near).concat()
+            }
+        });
+        let pipes = slots.iter().filter(|&&it| plant.raw().kind(it) == PIPE_KIND);
+        slots.extend(Vec::from_iter(pipes.filter_map(|&it| Some(plant.row_of(it, it).ok()??.shape.slot()))));
+        slots.sort_by_cached_key(|&it| plant.precedence(it));
         slots.dedup();
         slots.into_iter().filter_map(|it| plant.layout.shape_at(it)).collect()
     }

@@ -101,7 +101,7 @@ impl Plant<'_> {
         let part = Part::fitting(fitting);
         self.stated_height(part)?.or_else(|| {
             let (middle, mut tied) = (self.spot(part)?, tied.to_vec());
-            tied.sort_unstable_by_key(|&pipe| self.raw().shape_id(pipe));
+            tied.sort_unstable_by_key(|&pipe| self.precedence(pipe));
             let at_its_end = |&riser: &u32| {
                 let mut ends = self.parts_of(riser).filter(|&end| self.is_joined_to(end, fitting));
                 let mounted = self

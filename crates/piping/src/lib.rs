@@ -78,11 +78,13 @@ struct Plant<'a> {
     layout: &'a Layout,
     /// What its answers are [remembered](memo) under, unless that is 0.
     stamp: u64,
+    /// Whether it goes by the rules of 0.6.0, as a release of that time does.
+    is_as_in_0_6_0: bool,
 }
 
 impl<'a> Plant<'a> {
     fn of(layout: &'a Layout) -> Self {
-        Self { layout, stamp: 0 }
+        Self { layout, stamp: 0, is_as_in_0_6_0: layout.is_as_in_0_6_0() }
     }
 
     fn raw(self) -> Raw<'a> {

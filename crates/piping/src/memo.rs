@@ -70,7 +70,7 @@ pub(crate) use recall;
 impl<'a> Plant<'a> {
     /// One that remembers, for a search of many shapes.
     pub(crate) fn searching(layout: &'a Layout) -> Self {
-        Self { layout, stamp: NEXT_STAMP.fetch_add(1, Relaxed) }
+        Self { stamp: NEXT_STAMP.fetch_add(1, Relaxed), ..Self::of(layout) }
     }
 
     #[inline]

@@ -29,6 +29,8 @@ impl Plant<'_> {
                 let misfit = across.or_else(|| Some((self.pipe_overhung(shape)?, Doubt::Protrusion)));
                 let misfit = misfit.filter(|it| is_new(it.0));
                 found.extend(misfit.and_then(|(pipe, doubt)| self.doubt(shape, pipe, Contact::Doubt(doubt))));
+                found
+                    .extend(contacts.iter().filter_map(|&(pipe, it)| self.unfrozen_fitting(shape, pipe, it)));
                 found.extend(self.pile(shape, self.fitting_overlaps(index, shape, &contacts)));
             }
             None => {}

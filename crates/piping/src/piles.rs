@@ -12,6 +12,18 @@ pub(crate) const MOST_CENTRED: usize = 32;
 const MOST_TOUCHING: usize = 256;
 
 impl Plant<'_> {
+    /// The shapes of a sort in an area, or none if there are too many to ask of each.
+    pub(crate) fn few_within(
+        self,
+        index: &dyn crate::Nearby,
+        area: crate::Area,
+        sort: crate::Sort,
+    ) -> Vec<u32> {
+        const MOST: usize = 256;
+        let found = Vec::from_iter(self.within(index, area, sort).take(MOST + 1));
+        if found.len() > MOST { Vec::new() } else { found }
+    }
+
     /// Whether some pipes that are not `tied` to a fitting are a pile. It takes no more of them than it needs.
     pub(crate) fn is_pile(self, fitting: u32, tied: &[u32], untied: impl Iterator<Item = u32>) -> bool {
         let Some(body) = self.body(fitting) else { return false };

@@ -26,8 +26,7 @@ impl Berth {
         if run.rise() == 0 {
             return Self { span: drawn, reach: drawn };
         }
-        let scaled = |at: i64| rounded(i128::from(at) * i128::from(run.length()), run.plan().length().into());
-        let (reach, length) = (drawn.map(scaled), drawn[1] - drawn[0]);
+        let (reach, length) = (drawn.map(|it| reach_of(run, it)), drawn[1] - drawn[0]);
         Self { span: centred(reach[0].midpoint(reach[1]), length), reach }
     }
 
@@ -45,6 +44,14 @@ impl Berth {
     }
 }
 
+/// How far along a pipe a distance in the drawing goes. It must be no riser.
+pub(crate) fn reach_of(run: Run, drawn: i64) -> i64 {
+    match run.rise() {
+        0 => drawn,
+        _ => rounded(i128::from(drawn) * i128::from(run.length()), run.plan().length().into()),
+    }
+}
+
 pub(crate) fn centred(middle: i64, length: i64) -> [i64; 2] {
     [middle - length / 2, middle - length / 2 + length]
 }
@@ -58,7 +65,7 @@ pub struct Seat<'a> {
     pub fitting: Option<ShapeView<'a>>,
     /// The stretch that it takes up as it is drawn, unless that cannot be told.
     pub span: Option<[i64; 2]>,
-    /// Where it is in each of its pipes, oldest first.
+    /// Where it is in each of its pipes, by precedence.
     pub(crate) berths: Vec<(u32, Berth)>,
 }
 
@@ -85,7 +92,7 @@ impl<'a> Plant<'a> {
         })
     }
 
-    /// The pipes that a fitting is or may be in, oldest first, with its place in each if that can be told. On a pile it has none.
+    /// The pipes that a fitting is or may be in, by precedence, with its place in each if that can be told. On a pile it has none.
     pub(crate) fn berths(self, index: &dyn Nearby, fitting: u32) -> Vec<(u32, Option<Berth>)> {
         recall!(self, fitting, Vec<(u32, Option<Berth>)>, || {
             let berth = |(pipe, contact)| match contact {
@@ -98,8 +105,8 @@ impl<'a> Plant<'a> {
             if self.has_heights() && self.raw().kind(fitting) != "pump" {
                 berths.retain(|it| !self.is_riser(it.0));
                 berths.extend(self.berths_in_risers(index, fitting, !berths.is_empty()));
-                berths.sort_unstable_by_key(|it| self.raw().shape_id(it.0));
             }
+            berths.sort_unstable_by_key(|it| self.precedence(it.0));
             berths
         })
     }
@@ -167,7 +174,10 @@ impl<'a> Plant<'a> {
             Some(Seat { name: fitting.name(), fitting: Some(fitting), span, berths })
         };
         let mut seats = Vec::from_iter(fittings.into_iter().filter_map(seat));
-        seats.sort_by_key(|it| (it.span, it.fitting.map(|it| it.id())));
+        let precedence = |seat: &Seat| seat.fitting.map(|it| self.precedence(it.slot()));
+        seats.sort_by(|one, other| {
+            one.span.cmp(&other.span).then_with(|| precedence(one).cmp(&precedence(other)))
+        });
         seats
     }
 

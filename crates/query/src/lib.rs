@@ -32,7 +32,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use loft_layout::{Field, Layout, ShapeView, name_key};
-use loft_piping::{LayoutPiping, Problem, with_their_fittings};
+use loft_piping::{LayoutPiping, Problem, ProblemKind, with_their_fittings};
 use serde::{Deserialize, Serialize};
 
 pub use area::Area;
@@ -228,7 +228,16 @@ impl Query {
     /// Keeps the problems that concern a shape which matches, or which a bill of it counts.
     pub fn narrow(&self, layout: &Layout, problems: &mut Vec<Problem>) {
         let mut matchers = [Matcher::new(self, layout), Matcher::by_middles(self, layout)];
-        problems.retain(|problem| matchers.iter_mut().any(|it| it.concerns(problem)));
+        // A shape that spells one of its names otherwise may have been meant to match.
+        let is_misspelt = |problem: &Problem| {
+            let is_like = |it: &Condition| {
+                matches!(it, Condition::Is(Subject::Attribute(name), _) if name_key(name) == name_key(&problem.subject)).then_some(())
+            };
+            problem.kind == ProblemKind::Twin
+                && !layout.is_as_in_0_6_0()
+                && self.condition.find(&is_like).is_some()
+        };
+        problems.retain(|problem| is_misspelt(problem) || matchers.iter_mut().any(|it| it.concerns(problem)));
     }
 
     /// A sentence about the first name in it that a layout lacks, and which is perhaps misspelt.

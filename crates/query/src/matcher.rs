@@ -184,6 +184,12 @@ impl<'a> Matcher<'a> {
         problem.shapes.iter().filter_map(|id| layout.shape(id)).any(|shape| {
             let hosts =
                 shape.ends().filter(|end| end.is_last().is_none()).flat_map(|fitting| fitting.hosts());
+            // A fitting whose place is an error is on no pipe, and leaves those that it is tied to with no length.
+            let is_lost = problem.kind == loft_piping::ProblemKind::Error
+                && shape.kind() != "pipe"
+                && !layout.is_as_in_0_6_0();
+            let tied = shape.tied_slots().take_while(|_| is_lost).filter_map(|it| layout.shape_at(it));
+            let hosts = hosts.chain(tied);
             self.matches(shape.slot())
                 || hosts.filter(|it| it.kind() == "pipe").any(|it| self.matches(it.slot()))
         })

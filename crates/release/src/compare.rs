@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use loft_exchange::{Remake, spools_to_remake};
 use loft_formats::ObjectWriter;
+use loft_layout::raw::PIPE_KIND;
 use loft_layout::{CheckView, ConstraintView, Field, Layout, ShapeView, Value, format_mm};
 use loft_piping::with_their_fittings;
 use loft_query::{Matcher, Query};
@@ -89,7 +90,9 @@ fn differences(
         Part(part.map(|part| part.on_papers(layout).iter().map(ShapeView::slot).collect()))
     });
     if is_present && parts[0].is_some() {
-        let released = from.shapes().filter(|&it| before.has([it])).filter_map(|it| counterpart(it, to));
+        let mut share = shares(from, parts[0]);
+        let released =
+            from.shapes().filter(|it| share(it.slot()) != [false; 2]).filter_map(|it| counterpart(it, to));
         let with_fittings = with_their_fittings(to, released.collect()).into_iter();
         let is_new = |it: &ShapeView| counterpart(*it, from).is_none_or(|old| !before.has([old]));
         with_fittings.filter(is_new).for_each(|it| after.add(it));
@@ -108,6 +111,8 @@ fn differences(
         if let Some((old, new)) = old.zip(new)
             && before.has([old]) != after.has([new])
             && ((is_present && before.has([old]))
+                // It is another part's, and shares a fitting with this one on one side only.
+                || (old.kind() == PIPE_KIND && [share_before(old.slot()), share_after(new.slot())] == [[false; 2]; 2])
                 || (parts[0] == parts[1] && !differing(old, new).is_empty()))
         {
             before.add(old);
@@ -131,19 +136,39 @@ fn differences(
     };
     let kinds = [How::Removed, How::Added, How::Changed, How::Moved];
     let list = |items: Vec<String>| format!("[{}]", items.join(",\n"));
-    let spools = spools_to_remake([(from, &|it| before.has([it])), (to, &|it| after.has([it]))]);
+    // They are those that `loft spools` lists for each side. A released pipe counts in the present wherever it has gone.
+    let old = BTreeSet::from_iter(
+        from.shapes()
+            .filter(|it| it.kind() == PIPE_KIND)
+            .map(|it| it.slot())
+            .filter(|&it| share_before(it)[0]),
+    );
+    let is_released = |it| is_present && counterpart(it, from).is_some_and(|it| old.contains(&it.slot()));
+    let new = BTreeSet::from_iter(
+        to.shapes()
+            .filter(|&it| it.kind() == PIPE_KIND && (share_after(it.slot())[0] || is_released(it)))
+            .map(|it| it.slot()),
+    );
+    let spools =
+        spools_to_remake([(from, &|it| old.contains(&it.slot())), (to, &|it| new.contains(&it.slot()))]);
     let with_spools = spools.map_or_else(ObjectWriter::default, |spools| {
-        let how = |remake| match remake {
-            Remake::Removed => How::Removed,
-            Remake::Added => How::Added,
-            Remake::Changed => How::Changed,
+        let mut renamed = Vec::new();
+        let how = |(name, remake): (String, Remake)| match remake {
+            Remake::Removed => Some((How::Removed, name)),
+            Remake::Added => Some((How::Added, name)),
+            Remake::Changed => Some((How::Changed, name)),
+            Remake::Renamed(was) => {
+                renamed.push(ObjectWriter::default().field("spool", &name).field("was", &was).finish());
+                None
+            }
         };
-        let mut spools = Vec::from_iter(spools.into_iter().map(|(name, remake)| (how(remake), name)));
+        let mut spools = Vec::from_iter(spools.into_iter().filter_map(how));
         spools.sort_by_key(|it| it.0);
         let json = |(how, name): &(How, String)| {
             ObjectWriter::default().field("spool", name).field("how", how.word()).finish()
         };
-        ObjectWriter::default()
+        let object = ObjectWriter::default();
+        (if renamed.is_empty() { object } else { object.raw("renamed_spools", &list(renamed)) })
             .raw("spool_counts", &counts(&kinds[..3], spools.iter().map(|it| it.0).collect()))
             .raw("spools", &list(first(&spools, limit, |it| it.0).map(json).collect()))
     });

@@ -42,6 +42,9 @@ pub struct Release {
     /// Whether its bills say which allowances they have, as since 0.6.0. An older one's keep their bytes.
     #[serde(rename = "allowances", default, skip_serializing_if = "std::ops::Not::not")]
     pub states_allowances: bool,
+    /// Whether its spools are named, its joints closed and its part's file made as from level 9. An older one keeps its papers.
+    #[serde(rename = "context", default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_context: bool,
     /// A sentence about a name in that query that was perhaps misspelt.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub doubt: Option<String>,
@@ -72,6 +75,13 @@ impl<'de> Deserialize<'de> for Release {
 }
 
 impl Release {
+    /// Has the layout of its snapshot read by the rules that it was made under.
+    pub fn ready(&self, layout: &mut Layout) {
+        if !self.has_context {
+            layout.read_as_in_0_6_0();
+        }
+    }
+
     /// What its exports say of it.
     pub fn imprint(&self) -> Imprint {
         Imprint { name: self.name.clone(), digest: self.contents.digest.to_string() }

@@ -392,3 +392,64 @@ fn a_new_valve_on_a_released_pipe_is_listed_though_the_pipe_has_left_the_part() 
     let found = &serde_json::from_str::<Value>(&found).unwrap()["shapes"];
     assert_eq!(json!([found[1]["shape"], found[1]["how"], found[2]]), json!(["W", "added", null]));
 }
+
+/// A line of pipes that turn at each end, with one block for the first and another for the rest.
+fn blocks(first: [i64; 2]) -> loft_layout::Layout {
+    let corners = [first, [5000, 0], [5000, 20_000], [9000, 20_000]];
+    let mut edits = vec![
+        json!({"op": "create", "shape": "spec/S/50", "kind": "spec_row", "spec_gap": 2, "spec_elbow90": 76, "spec_spool": 6000}),
+    ];
+    for (number, &[[x1, y1], [x2, y2]]) in corners.array_windows().enumerate() {
+        edits.push(
+            json!({"op": "create", "shape": format!("P{number}"), "kind": "pipe", "spec": "S", "bore": 50,
+            "x1": x1, "y1": y1, "x2": x2, "y2": y2, "block": number.min(1), "field_welds": 0}),
+        );
+        let tie = |axis| json!({"op": "define", "constraint": format!("{axis}{number}"), "eq": format!("P{number}.{axis}1 = P{}.{axis}2", number - 1)});
+        edits.extend(["x", "y"].into_iter().filter(|_| number > 0).map(tie));
+    }
+    edits[1]["field_welds"] = json!("");
+    let (mut layout, batch) = (loft_layout::Layout::new(), json!({"op": "batch", "edits": edits}));
+    let request = loft_formats::parse_edit(&batch.to_string()).unwrap();
+    loft_authoring::Authoring::author(&mut layout, loft_layout::Writer::from_random(1), 0, &request).unwrap();
+    layout
+}
+
+#[test]
+fn a_blocks_comparison_has_none_of_its_neighbours_shapes_or_spools() {
+    let (old, new, part) = (blocks([0, 0]), blocks([5000, -3000]), "block = 0".parse().unwrap());
+    let listed = |text: String| {
+        let found: serde_json::Value = serde_json::from_str(&text).unwrap();
+        ["shapes", "spools"].map(|list| {
+            Vec::from_iter(found[list].as_array().unwrap().iter().map(|it| it["how"].to_string()))
+        })
+    };
+    assert_eq!(listed(loft_release::compare_with_present(&old, &old, Some(&part), 9)), [[""; 0]; 2]);
+    for [from, to] in [[&old, &new], [&new, &old]] {
+        let changed = [[r#""changed""#]; 2];
+        assert_eq!(listed(loft_release::compare_parts(from, to, [Some(&part); 2], 9)), changed);
+        assert_eq!(listed(loft_release::compare_with_present(from, to, Some(&part), 9)), changed);
+    }
+}
+
+#[test]
+fn a_blocks_digest_covers_its_cuts_unless_it_is_from_before_level_9() {
+    let (mut square, part) = (blocks([0, 0]), "block = 1".parse().unwrap());
+    let mut in_line = blocks([5000, -3000]);
+    assert_ne!(Digest::of_part(&square, &part), Digest::of_part(&in_line, &part));
+    [&mut square, &mut in_line].into_iter().for_each(|it| it.read_as_in_0_6_0());
+    assert_eq!(Digest::of_part(&square, &part), Digest::of_part(&in_line, &part));
+}
+
+#[test]
+fn a_name_that_looks_like_one_in_a_parts_query_is_a_problem_of_that_part() {
+    let mut layout = blocks([0, 0]);
+    let request =
+        loft_formats::parse_edit(r#"{"op":"create","shape":"T","kind":"tank","x":-9000,"Block":0}"#).unwrap();
+    loft_authoring::Authoring::author(&mut layout, loft_layout::Writer::from_random(2), 0, &request).unwrap();
+    let has_twin = |query: &str| {
+        loft_release::problems_of(&layout, Some(&query.parse().unwrap()))
+            .iter()
+            .any(|it| it.name() == "twin:Block")
+    };
+    assert_eq!(["block = 0", "id = P0"].map(has_twin), [true, false]);
+}

@@ -21,6 +21,8 @@ pub struct Level(pub u32);
 impl Level {
     /// This release's.
     pub const NEWEST: Self = Self(9);
+    /// The first at which a release's spools go by ids and not by age, and a part's file has its context.
+    pub const CONTEXTS: Self = Self(9);
     /// The first at which a freeze keeps how its pipes are cut.
     pub const KEPT_CUTS: Self = Self(9);
     /// The first at which a cut notes in the settled layout what its belated edits leave in doubt.

@@ -46,6 +46,7 @@ export type Differences = {
   check_counts?: Record<string, number>;
   spool_counts?: Record<string, number>;
   spools?: { spool: string; how: string }[];
+  renamed_spools?: { spool: string; was: string }[];
   furthest: number;
   shapes: ShapeDifference[];
   constraints: ConstraintDifference[];

@@ -9,7 +9,7 @@ mod dxf_frame;
 mod dxf_groups;
 pub(crate) mod imprint;
 pub(crate) mod parts;
-mod pcf;
+pub(crate) mod pcf;
 pub(crate) mod pdf;
 pub(crate) mod sheet;
 mod svg;
@@ -30,6 +30,7 @@ use self::parts::Columns;
 use self::pdf::tiles::{Paper, Reduction};
 use self::sheet::Sheet;
 use crate::Caveat;
+use crate::context::Widened;
 use crate::spools::Making;
 
 /// A format that a layout can be written in.
@@ -293,7 +294,9 @@ fn for_the_shop(
 ) -> io::Result<Exported> {
     let mut matcher = query.map(|query| Matcher::by_middles(query, layout));
     let shapes = layout.shapes().filter(|shape| matcher.as_mut().is_none_or(|it| it.matches(shape.slot())));
-    let making = Making::of(layout, shapes, &options.lacks);
+    let wide = Widened::of(layout, &options.lacks);
+    let (wide, lacks) = Widened::or(&wide, layout, &options.lacks);
+    let making = Making::of(wide, shapes.filter_map(|it| wide.shape_with(it.id())), lacks);
     let shortfall = match format {
         Format::Pcf => pcf::write(&making, options, output).map(|()| None),
         _ => pdf::spools::write(&making, query, options, output),
@@ -314,11 +317,20 @@ fn layout_file(
     is_released: bool,
     mut output: impl Write,
 ) -> io::Result<Exported> {
-    let mut is_held = vec![query.is_none(); layout.shape_slots() as usize];
-    let hold =
-        |query: &Query| query.shapes(layout).inspect(|shape| is_held[shape.slot() as usize] = true).count();
-    let shapes = query.map_or(layout.shape_count(), hold);
-    let is_part = query.is_some() || !lacks.is_empty();
+    let (own, wide, is_part) = (layout, Widened::of(layout, lacks), query.is_some() || !lacks.is_empty());
+    let (layout, lacks) = Widened::or(&wide, own, lacks);
+    let mut is_held = vec![!is_part; layout.shape_slots() as usize];
+    let mut hold = |shapes: &mut dyn Iterator<Item = ShapeView>| {
+        shapes
+            .filter_map(|it| layout.shape_with(it.id()))
+            .inspect(|it| is_held[it.slot() as usize] = true)
+            .count()
+    };
+    let shapes = match query {
+        Some(query) => hold(&mut query.shapes(own)),
+        None if is_part => hold(&mut own.shapes()),
+        None => own.shape_count(),
+    };
     let lacks = if is_part { crate::lacks::complete_part(layout, lacks, &mut is_held) } else { Vec::new() };
     let holds = |shape: ShapeView| is_held[shape.slot() as usize];
     loft_formats::write_part(layout, holds, format == Format::Jsonl, &mut output)?;

@@ -385,7 +385,7 @@ fn no_change_of_a_specification_recuts_a_frozen_pipe_without_a_problem() {
 }
 
 #[test]
-fn the_file_of_a_part_has_its_rows_and_no_cut_that_depends_on_what_it_lacks() {
+fn the_file_of_a_part_has_its_rows_and_its_context() {
     let (layout, mut file) = (skid(), Vec::new());
     let query = "id in (P4, P5)".parse().unwrap();
     loft_exchange::export(&layout, Format::Jsonl, Some(&query), &mut file).unwrap();
@@ -394,7 +394,10 @@ fn the_file_of_a_part_has_its_rows_and_no_cut_that_depends_on_what_it_lacks() {
     bill.lacks = report.lacks;
     bill.write(&Stock { layout: &part, release: None, absence: None, part: None }, None, &mut list).unwrap();
     let list = String::from_utf8(list).unwrap();
-    assert!(list.contains("P4,,#error") && list.contains("P5,1,1367.714"), "{list}");
+    assert!(
+        list.contains("P4,1,1330.714") && !list.contains("P2,") && list.contains("P5,1,1367.714"),
+        "{list}"
+    );
 
     let mut yard = Layout::new();
     import_spec(&mut yard, "CS150", SPEC).unwrap();

@@ -8,6 +8,7 @@ mod drawings;
 mod dxf;
 mod exports;
 mod fabrication;
+mod joints;
 mod lists;
 mod recuts;
 mod revisions;

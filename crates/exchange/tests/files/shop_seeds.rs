@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loft_exchange::{Listing, spools_to_remake};
+use loft_exchange::{Bill, ExportOptions, Listing, Stock, spools_to_remake};
+use loft_formats::Lack;
 use loft_layout::Edit;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
@@ -328,4 +329,79 @@ fn a_spool_that_is_not_listed_fits_where_the_new_one_goes() {
         listed_count += listed.len();
     }
     assert!(listed_count > 1000 && moved > 50, "{listed_count} are listed, and {moved} have only moved");
+}
+
+/// The rows of the bill and of the cut list, the spools, and the PCF.
+fn papers(layout: &Layout, lacks: &[Lack], query: Option<&str>) -> ([Vec<Value>; 3], String) {
+    let (query, mut pcf) = (query.map(|it| it.parse::<loft_query::Query>().unwrap()), Vec::new());
+    let lists = [(Listing::Totals, "rows"), (Listing::Cuts, "rows"), (Listing::Spools, "spools")].map(
+        |(listing, field)| {
+            let (mut bill, mut file) = (Bill::new(query.clone(), "", listing, true).unwrap(), Vec::new());
+            bill.lacks = lacks.to_vec();
+            bill.write(&Stock { layout, release: None, absence: None, part: None }, None, &mut file).unwrap();
+            let mut rows = serde_json::from_slice::<Value>(&file).unwrap()[field].as_array().unwrap().clone();
+            rows.iter_mut().for_each(|row| _ = row.as_object_mut().unwrap().remove("only_where"));
+            rows.sort_by_key(Value::to_string);
+            rows
+        },
+    );
+    let options = ExportOptions { lacks: lacks.to_vec(), ..ExportOptions::default() };
+    loft_exchange::export_with(layout, Format::Pcf, query.as_ref(), &options, &mut pcf).unwrap();
+    (lists, String::from_utf8(pcf).unwrap())
+}
+
+fn changed(seed: u64) -> Layout {
+    let (_, mut sites) = drawn(seed);
+    sites.iter_mut().for_each(Site::change);
+    merged(sites)
+}
+
+#[test]
+fn a_parts_file_gives_its_papers_and_the_parts_add_up() {
+    let mut with_context = 0;
+    for seed in seeds().step_by(3) {
+        let layout = changed(seed);
+        let (whole, mut parts) = (papers(&layout, &[], None).0, Vec::new());
+        for query in ["block = A", "block = B"] {
+            let own = papers(&layout, &[], Some(query));
+            let mut file = Vec::new();
+            loft_exchange::export_released(&layout, &query.parse().unwrap(), &mut file).unwrap();
+            let (part, report) = open("part.jsonl", file);
+            assert_eq!(papers(&part, &report.lacks, None), own, "seed {seed}: {query}");
+            with_context += usize::from(report.lacks.iter().any(|it| !it.context.is_empty()));
+            assert!(own.0[2].iter().all(|it| whole[2].contains(it)), "seed {seed}: a spool of {query}");
+            parts.push(own.0);
+        }
+        let mut cuts = [&parts[0][1][..], &parts[1][1]].concat();
+        cuts.sort_by_key(Value::to_string);
+        assert_eq!(cuts, whole[1], "seed {seed}");
+        let quantities = |rows: &[Value]| {
+            let mut sums = BTreeMap::<_, i64>::new();
+            for row in rows {
+                let key = ["kind", "bore", "to_bore", "angle_deg"].map(|it| row[it].to_string());
+                *sums.entry(key).or_default() += row["quantity"].as_i64().unwrap();
+            }
+            sums
+        };
+        assert_eq!(
+            quantities(&[&parts[0][0][..], &parts[1][0]].concat()),
+            quantities(&whole[0]),
+            "seed {seed}"
+        );
+    }
+    assert!(with_context > 150, "{with_context}");
+}
+
+#[test]
+fn papers_are_the_same_whatever_the_ages_of_the_shapes() {
+    for seed in seeds().step_by(3) {
+        let layout = changed(seed);
+        let file = export(&layout, Format::Jsonl, None);
+        let mut lines = Vec::from_iter(file.lines());
+        lines[..layout.shape_count()].shuffle(&mut ChaCha8Rng::seed_from_u64(seed));
+        let (shuffled, _) = open("shuffled.jsonl", lines.join("\n"));
+        for query in [None, Some("block = A")] {
+            assert_eq!(papers(&shuffled, &[], query), papers(&layout, &[], query), "seed {seed}");
+        }
+    }
 }

@@ -3,7 +3,7 @@
 use loft_exchange::{Bill, Listing, Remake, Shortfall, Stock, spools_to_remake};
 use serde_json::json;
 
-use super::fabrication::{MAIN, SPEC, cuts, import_spec, paper, piping, problems, put, set, skid};
+use super::fabrication::{MAIN, SPEC, cuts, edit, import_spec, paper, piping, problems, put, set, skid};
 use super::*;
 
 fn list(layout: &Layout, query: Option<&str>) -> serde_json::Value {
@@ -15,11 +15,12 @@ fn list(layout: &Layout, query: Option<&str>) -> serde_json::Value {
 
 /// Some words, with the place that each spool starts at for its code.
 fn by_places(words: &str) -> String {
-    let marks = ["1", "2", "3", "F", "F1", "F1.2", "F3"];
+    let marks = ["1", "2", "3", "F", "F1", "F3", "@500+1", "@-300+1", "@600+1", "+\"P3\".1"];
     let places =
         ["A", "B", "P1", "P2", "P4"].into_iter().flat_map(|pipe| marks.map(|it| format!("{pipe}/{it}")));
-    places
-        .fold(words.into(), |words: String, it| words.replace(&loft_piping::Spool::name_for(None, &it), &it))
+    places.fold(words.into(), |words: String, it| {
+        words.replace(&loft_piping::Spool::name_for(None, &it), &it.replace('"', ""))
+    })
 }
 
 /// Each with its pipes, its shop welds and field welds, and its length.
@@ -41,7 +42,7 @@ fn the_skid_is_split_at_its_flanges_and_by_the_longest_spool() {
             "P1/F1 [P1] 2+0 1365",
             "P1/F3 [P1,R1] 3+1 4287",
             "P2/1 [P2,P3] 4+2 3140",
-            "P2/2 [P2] 0+2 5897",
+            "P2/+P3.1 [P2] 0+2 5897",
             "P4/1 [P4,P5] 3+1 2863.428"
         ]
     );
@@ -58,7 +59,7 @@ fn a_field_weld_parts_a_piece_or_takes_the_weld_that_is_there() {
     assert_eq!(spools(&layout), ["A/1 [A,B] 2+0 3000"]);
     set(&mut layout, json!({"A.field_welds": "500; -300"}));
     assert_eq!(cuts(&layout), ["A 499 weld", "A weld 1198 weld", "A weld 221 elbow", "B elbow 922"]);
-    assert_eq!(spools(&layout), ["A/1 [A] 0+1 499", "A/2 [A] 0+2 1198", "A/3 [A,B] 2+1 1299"]);
+    assert_eq!(spools(&layout), ["A/1 [A] 0+1 499", "A/@500+1 [A] 0+2 1198", "B/1 [A,B] 2+1 1299"]);
     set(&mut layout, json!({"A.field_welds": 2000}));
     assert_eq!(spools(&layout), ["A/1 [A] 0+1 1922", "B/1 [B] 1+1 1076"]);
     for wrong in ["2001", "1,500", "10"] {
@@ -91,6 +92,7 @@ fn remade(old: &Layout, new: &Layout) -> Vec<String> {
         Remake::Removed => format!("-{name}"),
         Remake::Added => format!("+{name}"),
         Remake::Changed => name,
+        Remake::Renamed(was) => format!("{was}={name}"),
     };
     let all = spools_to_remake([(old, &|_| true), (new, &|_| true)]).unwrap();
     all.into_iter().map(|it| by_places(&word(it))).collect()
@@ -103,8 +105,8 @@ fn a_spool_is_made_again_only_if_the_old_one_cannot_serve() {
     set(&mut new, json!({"P5.x2": 5100, "P5.y2": 10_100}));
     assert_eq!(remade(&old, &new), ["P4/1"]);
     set(&mut new, json!({"P1.field_welds": 600}));
-    assert_eq!(remade(&old, &new), ["P1/F1", "+P1/F1.2", "P4/1"]);
-    assert_eq!(remade(&new, &old), ["P1/F1", "P4/1", "-P1/F1.2"]);
+    assert_eq!(remade(&old, &new), ["P1/F1", "+P1/@600+1", "P4/1"]);
+    assert_eq!(remade(&new, &old), ["P1/F1", "P4/1", "-P1/@600+1"]);
     let mut revised = skid();
     import_spec(&mut revised, "CS150", &SPEC.replace("80,88.9,114,51,86,89", "80,88.9,114,51,86,90"))
         .unwrap();
@@ -190,9 +192,12 @@ fn the_spools_of_a_line_go_by_its_tag_and_keep_their_names() {
     let mut old = skid();
     assert_eq!(list(&old, None)["spools"][0]["name"], "V64P52/GNTRJQ");
     set(&mut old, json!({"P1.tag": "50-BA-101", "P2.label": "50-BA-101", "P4.label": "to the deck"}));
-    // A later release must give the same codes.
+    let mut released = old.clone();
+    released.read_as_in_0_6_0();
+    // A later version must give the same codes.
+    assert_eq!(remade(&released, &old), ["50-BA-101/AQMMVM=50-BA-101/W9XVZ3"]);
     assert_eq!(
-        names(&old),
+        names(&released),
         ["50-BA-101/GNTRJQ", "50-BA-101/GQABDB", "50-BA-101/VHQ68S", "50-BA-101/AQMMVM", "P4/1"]
     );
     let mut new = old.clone();
@@ -276,4 +281,59 @@ fn a_spool_whose_end_is_cut_askew_another_way_is_made_again() {
         layout
     });
     assert_eq!(remade(&left, &right), ["A/1"]);
+}
+
+fn names(layout: &Layout) -> Vec<String> {
+    list(layout, None)["spools"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|it| it["name"].as_str().unwrap().into())
+        .collect()
+}
+
+#[test]
+fn a_new_branch_or_field_weld_renames_no_spool_after_it() {
+    let header = ([0, 0, 0], [20_000, 0, 0], 50);
+    let branch = |x| ([x, 0, 0], [x, 500, 0], 50);
+    for pipes in [vec![header], vec![header, branch(6000), branch(12_000)]] {
+        let with = |pipes: &[_], welds: &str| {
+            let mut layout = piping(pipes);
+            set(&mut layout, json!({"A.field_welds": welds}));
+            layout
+        };
+        let old = with(&pipes, "5000; 10000; 15000");
+        assert_eq!(
+            remade(&old, &with(&[&pipes[..], &[branch(1000)]].concat(), "5000; 10000; 15000")),
+            ["A/1"]
+        );
+        assert_eq!(remade(&old, &with(&pipes, "600; 5000; 10000; 15000")), ["A/1", "+A/@600+1"]);
+    }
+}
+
+#[test]
+fn no_id_gives_two_spools_one_name() {
+    for [one, other] in [["2", "1"], ["V", "V.2"], ["0.1", "1.1"]] {
+        let mut layout = piping(&[([0, 0, 0], [30_000, 0, 0], 50)]);
+        for (id, x) in [(one, 8000), (other, 20_000)] {
+            edit(
+                &mut layout,
+                json!({"op": "create", "shape": id, "kind": "flange", "x": x, "y": -65, "w": 50, "h": 130}),
+            );
+        }
+        let names = names(&layout);
+        assert!(
+            names.len() > 5 && std::collections::BTreeSet::from_iter(&names).len() == names.len(),
+            "{one} {other}"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "two spools have one name")]
+fn no_two_pipes_of_a_line_give_one_name() {
+    let mut seen = std::collections::BTreeSet::new();
+    let is_new =
+        |pipe: u32| seen.insert(loft_piping::Spool::name_for(Some("50-BA-101"), &format!("P{pipe}/1")));
+    assert!((0..200_000).all(is_new), "two spools have one name");
 }

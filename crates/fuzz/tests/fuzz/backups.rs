@@ -29,6 +29,7 @@ fn parts() -> Input {
         part: None,
         is_exact: false,
         states_allowances: false,
+        has_context: false,
         doubt: None,
         contents,
         accepted: Vec::new(),

@@ -60,6 +60,9 @@ fn describe(differences: &Value) -> String {
         let rows = listed.iter().map(|it| [text(&it[what]), how(it), detail(it)]);
         parts.extend((!listed.is_empty()).then(|| table([what, "is", "how (mm)"], rows)));
     }
+    let renamed = each(&differences["renamed_spools"]);
+    let rows = renamed.iter().map(|it| [text(&it["was"]), text(&it["spool"])]);
+    parts.extend((!renamed.is_empty()).then(|| table(["spool that still serves", "is now called"], rows)));
     summary.push(format!("the furthest move is {} mm", differences["furthest"]));
     parts.push(summary.join("\n"));
     parts.join("\n\n")

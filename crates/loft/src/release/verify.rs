@@ -12,7 +12,7 @@ use loft_exchange::{Caveat, Columns, ExportOptions, Format, Imprint, without_ori
 use loft_release::{Digest, digest_of_file};
 
 use crate::export::{Part, layout_from};
-use crate::terminal::print;
+use crate::terminal::{print, printable};
 
 /// Check an exported file against a release's digest, offline. The exit status is 0 only if it matches
 #[derive(clap::Args)]
@@ -55,10 +55,9 @@ pub fn run(Args { file, digest, layout, part }: &Args) -> Result<ExitCode> {
         digest_of_file(open(whole)?).with_context(|| format!("{} does NOT match", whole.display()))?;
     ensure!(found == *digest, "{} does NOT match: its digest is {found}", whole.display());
     if layout.is_some() {
-        let mut expected = Vec::new();
         let bytes = std::fs::read(file).with_context(|| format!("cannot read {name}"))?;
         let text = String::from_utf8_lossy(&bytes);
-        let (layout, lacks) = layout_from(std::slice::from_ref(whole))?;
+        let (mut layout, lacks) = layout_from(std::slice::from_ref(whole))?;
         let options = ExportOptions {
             lacks,
             release: Imprint::find(&text, &digest.to_string()),
@@ -66,8 +65,27 @@ pub fn run(Args { file, digest, layout, part }: &Args) -> Result<ExitCode> {
             columns: Columns::of(&text),
             ..ExportOptions::default()
         };
-        loft_exchange::export_with(&layout, format, query.as_ref(), &options, &mut expected)?;
-        if let Some(line) = first_difference(&expected, &bytes[..], format)? {
+        let differs = |layout: &loft_layout::Layout| {
+            let mut expected = Vec::new();
+            loft_exchange::export_with(layout, format, query.as_ref(), &options, &mut expected)?;
+            first_difference(&expected, &bytes[..], format)
+        };
+        let mut difference = differs(&layout)?;
+        // A file does not say whether its release is from before level 9.
+        if difference.is_some() && matches!(format, Format::Pcf | Format::Jsonl) {
+            layout.read_as_in_0_6_0();
+            difference = difference.filter(|_| !matches!(differs(&layout), Ok(None)));
+        }
+        let is_unknown = |it: &&loft_formats::Lack| it.context.is_empty();
+        if let Some(lack) =
+            options.lacks.iter().find(is_unknown).filter(|_| difference.is_some() && format == Format::Pcf)
+        {
+            let (fitting, pipe) = (printable(&lack.fitting), printable(&lack.pipe));
+            bail!(
+                "{name} cannot be checked, since the part's layout file only names {fitting}, which {pipe} meets"
+            );
+        }
+        if let Some(line) = difference {
             let export =
                 if query.is_some() { "export of that part" } else { "export with no --region or --where" };
             bail!("{name} does NOT match: at line {line} it differs from the release's {export}");

@@ -37,7 +37,7 @@ impl Source {
         match self {
             Self::Live(layout, absence) => Ok((*layout, absence, None)),
             Self::Released(release, snapshot) => {
-                Ok((snapshot.load()?, release.absence.caveat(), Some(*release)))
+                Ok((snapshot.load_as(&release)?, release.absence.caveat(), Some(*release)))
             }
         }
     }

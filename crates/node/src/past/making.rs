@@ -74,6 +74,7 @@ pub(super) async fn make(
         }
         let listing = listings.borrow_and_update().clone();
         let (roster, version) = (&listing.roster, listing.roster.version);
+        let has_context = crate::level::known(node) >= loft_wire::Level::CONTEXTS;
         let (time, contents) = tokio::select! {
             found = find(node, roster, without) => found?,
             _ = listings.wait_for(|it| it.roster.version != version) => continue,
@@ -84,6 +85,9 @@ pub(super) async fn make(
             None if let Some(problems) = examined => (contents, problems, None),
             part => {
                 with_stored(node, contents.state, move |layout| {
+                    if !has_context {
+                        layout.read_as_in_0_6_0();
+                    }
                     let problems = survey(layout, part.as_ref())?;
                     part.iter().for_each(|part| state_facings(layout, part, FacingRule::SeatsFirst));
                     let contents =
@@ -113,6 +117,7 @@ pub(super) async fn make(
             part: part.clone(),
             is_exact: part.is_some(),
             states_allowances: true,
+            has_context,
             doubt,
             contents,
             absence,

@@ -86,9 +86,14 @@ pub(super) async fn examine_points(node: Arc<Node>, point: Point) {
     loop {
         let (ruling, state) = node.past.points.newest[point as usize].next().await;
         let Ok(stores) = node.past.stores() else { continue };
+        // A server of 0.6.0 must count the same problems.
+        let is_old = crate::level::known(&node) < loft_wire::Level::CONTEXTS;
         let finding = aside::searching("a state to release", move |chore| {
             let mut layout = state();
             chore.adopt(&mut layout);
+            if is_old {
+                layout.read_as_in_0_6_0();
+            }
             layout.solve();
             let (contents, problems) = Contents::with_problems(&layout);
             let disk_problem =

@@ -108,6 +108,13 @@ impl Snapshot {
     pub(super) fn load(&self) -> Result<Layout, Problem> {
         Layout::load(&self.0).map_err(unusable)
     }
+
+    /// The same, for the papers of a release.
+    pub(super) fn load_as(&self, release: &Release) -> Result<Layout, Problem> {
+        let mut layout = self.load()?;
+        release.ready(&mut layout);
+        Ok(layout)
+    }
 }
 
 fn unusable(error: DecodeError) -> Problem {
@@ -137,8 +144,10 @@ pub(super) async fn with_stored<T: Send + 'static>(
 async fn problems(mut call: Call, State(node): Asked, Path((_, name)): Named) -> Result<Response, Problem> {
     let listing = ProblemListing::asked_in(&mut call)?;
     catch_up(&node, &mut call).await?;
-    let Release { contents, part, absence, .. } = find(&node, &name).await?;
-    with_stored(&node, contents.state, move |layout| {
+    let release = find(&node, &name).await?;
+    with_stored(&node, release.contents.state, move |layout| {
+        release.ready(layout);
+        let Release { contents, part, absence, .. } = release;
         let mut problems = loft_release::problems_of(layout, part.as_ref());
         // If it was released with fewer, that was before 0.4.0. Later kinds are listed even so, since they spoil its papers.
         if contents.problems < problems.iter().filter(|problem| problem.kind.is_as_in_0_4_0()).count() {
@@ -243,9 +252,10 @@ async fn export(mut call: Call, State(node): Asked, Path((_, name)): Named) -> R
     let options =
         ExportOptions { release: Some(release.imprint()), absence: release.absence.caveat(), ..options };
     let (digest, query) = (release.contents.digest, Query::of_part(release.part.clone(), query));
+    let name = release.name.clone();
     let written = aside::light(move || {
         let _turn = turn;
-        let mut layout = snapshot.load()?;
+        let mut layout = snapshot.load_as(&release)?;
         if let Some(Err(error)) = release.part.map(|part| digest.open_part(&mut layout, &part)) {
             return Err(Problem::new(StatusCode::INTERNAL_SERVER_ERROR, "mismatch", error.to_string()));
         }
@@ -257,7 +267,7 @@ async fn export(mut call: Call, State(node): Asked, Path((_, name)): Named) -> R
             &options,
         )
     });
-    Ok(written.await?.send(&release.name))
+    Ok(written.await?.send(&name))
 }
 
 async fn compare(mut call: Call, State(node): Asked, Path((_, name)): Named) -> Result<Response, Problem> {
@@ -266,20 +276,20 @@ async fn compare(mut call: Call, State(node): Asked, Path((_, name)): Named) -> 
     let live = loft_api::catch_up_for_work(&crate::live::of(&node), &mut call).await?;
     let from = find(&node, &name).await?;
     // The live layout is compared in the release's part alone.
-    let mut parts = [from.part.clone(), from.part];
+    let mut parts = [from.part.clone(), from.part.clone()];
     let turn = layout_turn(&node).await;
-    let from = Snapshot::of(&node, from.contents.state).await?;
+    let from = (Snapshot::of(&node, from.contents.state).await?, from);
     let to = match to {
         Some(name) => {
             let to = find(&node, &name).await?;
-            parts[1] = to.part;
-            Ok(Snapshot::of(&node, to.contents.state).await?)
+            parts[1] = to.part.clone();
+            Ok((Snapshot::of(&node, to.contents.state).await?, to))
         }
         None => Err(live.with_copy(std::mem::take).await?),
     };
     let differences = aside::searching("a comparison", move |chore| {
         let (_turn, is_release, parts) = (turn, to.is_ok(), parts.each_ref().map(Option::as_ref));
-        let [mut from, mut to] = [from.load()?, to.map_or_else(Ok, |it| it.load())?];
+        let [mut from, mut to] = [from.0.load_as(&from.1)?, to.map_or_else(Ok, |it| it.0.load_as(&it.1))?];
         [&mut from, &mut to].into_iter().for_each(|layout| chore.adopt(layout));
         Ok::<_, Problem>(match is_release {
             true => loft_release::compare_parts(&from, &to, parts, limit),

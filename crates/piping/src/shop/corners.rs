@@ -59,7 +59,7 @@ impl Plant<'_> {
         spots.filter(move |&(index, _)| self.is_joined_to(Part { shape: pipe, index }, host)).map(|it| it.1)
     }
 
-    /// The pipes that are joined at a place, directly or through others, oldest first.
+    /// The pipes that are joined at a place, directly or through others, by precedence.
     fn pipes_meeting(self, pipe: u32, at: Spot) -> Vec<u32> {
         let ends_here = |one, other| {
             let is_here = |end| apart(end, at) <= NEAR;
@@ -72,7 +72,7 @@ impl Plant<'_> {
             pipes.extend(Vec::from_iter(more.filter(|&it| ends_here(own, it) || ends_here(it, own))));
             done += 1;
         }
-        pipes.sort_unstable_by_key(|&it| self.raw().shape_id(it));
+        pipes.sort_unstable_by_key(|&it| self.precedence(it));
         pipes
     }
 
@@ -213,7 +213,7 @@ impl<'a> Cutter<'a, '_> {
             span = span.map(|at| at - 1);
         }
         let is_in_line = matches!(form, Form::Weld | Form::Reducer { .. });
-        self.legs.extend(legs.iter().filter(|_| !is_in_line || skew != 0).map(|leg| (along, leg.way)));
+        self.legs.extend(legs.iter().filter(|_| !is_in_line || skew != 0).map(|&leg| (along, leg)));
         if !is_in_line {
             span = [0, 1].map(|side| if sides[side] { span[side] } else { along });
         }
@@ -221,7 +221,7 @@ impl<'a> Cutter<'a, '_> {
         let centre = ends.filter(|&end| apart(end, at) <= NEAR).min().unwrap_or(at);
         let side = if form == Form::Weld { Side::Seam } else { Side::Welded };
         let mut block = Block::of(
-            Item::Derived(Derived { form, row, owner, centre, skew, is_field: false }),
+            Item::Derived(Derived { form, row, owner, centre, skew, field_weld: None }),
             along,
             span,
             side,

@@ -3,12 +3,13 @@
 use loft_layout::{Field, Value, format_mm, parse_mm};
 use loft_solver::in_range;
 
+use super::corners::Leg;
 use super::{Cutting, Derived, Form, Item, SHORTEST_PIECE, Stretch};
 use crate::geometry::ROUNDING;
 use crate::memo::recall;
 use crate::nearby::Nearby;
 use crate::seats::{Seat, centred};
-use crate::space::{Run, Way};
+use crate::space::Run;
 use crate::spec::{Row, Size, spec_of};
 use crate::{Plant, Problem, ProblemKind};
 
@@ -81,9 +82,10 @@ pub(super) struct Cutter<'a, 'i> {
     pub row: Row<'a>,
     pub inputs: Vec<u32>,
     pub sequels: Vec<u32>,
-    pub legs: Vec<(i64, Way)>,
-    /// From its start on.
-    field_welds: Vec<i64>,
+    pub legs: Vec<(i64, Leg)>,
+    pub rows: Vec<super::faces::Row>,
+    /// From its start on, each with its distance as that is stated.
+    field_welds: Vec<[i64; 2]>,
 }
 
 impl<'a> Plant<'a> {
@@ -105,17 +107,18 @@ impl<'a> Plant<'a> {
             inputs: vec![row.shape.slot()],
             sequels: Vec::new(),
             legs: Vec::new(),
+            rows: Vec::new(),
             field_welds,
         };
         let stretches = if run.length() == 0 { Vec::new() } else { cutter.stretches(&seats)? };
-        let Cutter { mut inputs, sequels, legs, .. } = cutter;
+        let Cutter { mut inputs, sequels, legs, rows, .. } = cutter;
         inputs.sort_unstable_by_key(|&it| self.raw().shape_id(it));
         inputs.dedup();
         inputs.retain(|&it| it != pipe);
-        Ok(Cutting { run, row: Some(row), stretches, inputs, sequels, legs })
+        Ok(Cutting { run, row: Some(row), stretches, inputs, sequels, legs, rows })
     }
 
-    fn field_welds(self, pipe: u32, length: i64) -> Result<Vec<i64>, Fault> {
+    fn field_welds(self, pipe: u32, length: i64) -> Result<Vec<[i64; 2]>, Fault> {
         let listed = match self.raw().attr_named(pipe, FIELD_WELDS).map(|it| self.raw().shown(it.1)) {
             None => return Ok(Vec::new()),
             Some(Value::Number(distance)) => format_mm(distance),
@@ -123,8 +126,8 @@ impl<'a> Plant<'a> {
             Some(_) => return Err(None),
         };
         let place = |word: &str| {
-            let along = parse_mm(word).ok().map(|it| if it < 0 { length + it } else { it });
-            along.filter(|it| (0..=length).contains(it)).ok_or_else(|| {
+            let along = parse_mm(word).ok().map(|it| [if it < 0 { length + it } else { it }, it]);
+            along.filter(|it| (0..=length).contains(&it[0])).ok_or_else(|| {
                 let (name, length) = (self.raw().shape_name(pipe), format_mm(length));
                 let message = format!(
                     "{name} has a field weld at “{word:.40}”, which is no distance along its {length} mm"
@@ -205,7 +208,7 @@ impl<'a> Cutter<'a, '_> {
     /// Something that this pipe alone has.
     fn own(&self, form: Form, row: Row<'a>, span: [i64; 2]) -> Item<'a> {
         let centre = self.run.at(span[0].midpoint(span[1]));
-        Item::Derived(Derived { form, row, owner: self.pipe, centre, skew: 0, is_field: false })
+        Item::Derived(Derived { form, row, owner: self.pipe, centre, skew: 0, field_weld: None })
     }
 
     fn weld(&self, span: [i64; 2]) -> Stretch<'a> {
@@ -231,7 +234,7 @@ impl<'a> Cutter<'a, '_> {
             stretches.extend(self.between(before, after)?);
             stretches.extend(after.stretches.iter().cloned());
         }
-        for &along in &self.field_welds {
+        for &[along, stated] in &self.field_welds {
             let is_bare = stretches
                 .iter()
                 .any(|it| matches!(it.item, Item::Piece) && (it.span[0]..=it.span[1]).contains(&along));
@@ -240,7 +243,7 @@ impl<'a> Cutter<'a, '_> {
             let reach = self.row.bore.max(SHORTEST_PIECE) + 2 * self.row.size(Size::Gap).unwrap_or(0);
             let is_meant = |it: &&mut Stretch| !is_bare || (along - it.span[0]).abs() <= reach;
             match nearest.filter(is_meant).map(|it| &mut it.item) {
-                Some(Item::Derived(weld)) => weld.is_field = true,
+                Some(Item::Derived(weld)) => weld.field_weld = Some(stated),
                 _ => {
                     let message =
                         format!("{} has no room for its field weld at {}", self.name(), format_mm(along));
@@ -298,7 +301,7 @@ impl<'a> Cutter<'a, '_> {
         let with_weld =
             |block: &Block| Some(block.flange_length()).filter(|&it| it > 0).map_or(0, |it| it + gap);
         let (mut pieces, mut next, mut flanges) = (Vec::new(), start, with_weld(before));
-        for along in self.field_welds.clone() {
+        for [along, _] in self.field_welds.clone() {
             // One that would leave a stub means the weld that is there already.
             let seam = centred(along, self.size(self.row, Size::Gap)?);
             if (seam[0] - next).min(end - seam[1]) >= self.row.bore.max(SHORTEST_PIECE) {

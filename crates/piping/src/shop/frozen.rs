@@ -55,13 +55,19 @@ impl Cutting<'_> {
                 }
                 Item::Derived(it) => {
                     let to_bore = if let Form::Reducer { to_bore } = it.form { to_bore } else { 0 };
-                    let numbers =
-                        [from, to, it.row.bore, to_bore, it.angle().unwrap_or(it.skew), it.is_field.into()];
+                    let numbers = [
+                        from,
+                        to,
+                        it.row.bore,
+                        to_bore,
+                        it.angle().unwrap_or(it.skew),
+                        it.field_weld.is_some().into(),
+                    ];
                     put(&[it.kind(), it.part()], &numbers);
                 }
             }
         }
-        let mut legs = Vec::from_iter(self.legs.iter().map(|(along, way)| (*along, way.roughly())));
+        let mut legs = Vec::from_iter(self.legs.iter().map(|(along, leg)| (*along, leg.way.roughly())));
         legs.sort_unstable();
         legs.into_iter().for_each(|(along, [x, y, z])| put(&[], &[along, x, y, z]));
         *hasher.finalize().as_bytes().first_chunk().expect("a hash is longer")
@@ -132,7 +138,7 @@ impl<'a> Plant<'a> {
         let objection = |freeze: FreezeView<'a>| {
             let cause = match freeze.kept_cuts(pipe) {
                 Some(then) => (!then.contains(&now)).then(|| difference(then.first(), &now))?,
-                None => self.doubt_by_causes(index, pipe, cutting)?,
+                None => self.doubt_by_causes(pipe, cutting)?,
             };
             (!freeze.is_renewed()).then_some((freeze, cause))
         };

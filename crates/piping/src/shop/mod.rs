@@ -6,8 +6,10 @@
 
 mod corners;
 mod cutter;
+mod faces;
 mod frozen;
 mod likeness;
+mod names;
 mod older_freezes;
 mod placed;
 mod problems;
@@ -25,7 +27,7 @@ pub use self::older_freezes::{cuts_to_adopt, freeze_lacking_cuts};
 pub use self::spools::Spool;
 pub use self::works::{Component, Port, Weld, Works};
 use crate::seats::Seat;
-use crate::space::{Run, Spot, Way};
+use crate::space::{Run, Spot};
 use crate::spec::{Code, Row};
 
 /// A shorter gap beside a fitting is no piece. Symbols that touch on a slope leave one.
@@ -41,10 +43,12 @@ pub struct Cutting<'a> {
     pub stretches: Vec<Stretch<'a>>,
     /// With a specification, the slots of the other shapes that decide it: rows, fittings, and the pipes that it shares a fitting with.
     pub inputs: Vec<u32>,
-    /// Those of the pipes that are welded straight to it, or to the face of its last flange.
+    /// Those of the pipes that are welded straight to it.
     pub sequels: Vec<u32>,
     /// Where along it there is a turn or a branch, with each way out of that.
-    legs: Vec<(i64, Way)>,
+    legs: Vec<(i64, corners::Leg)>,
+    /// What is bolted on beyond its ends.
+    rows: Vec<faces::Row>,
 }
 
 /// One thing along a pipe.
@@ -87,8 +91,8 @@ pub struct Derived<'a> {
     pub centre: Spot,
     /// How far the run turns at a weld or a reducer, if it does.
     pub skew: i64,
-    /// Whether it is a weld that the pipe says is to be made on board.
-    pub is_field: bool,
+    /// If it is a weld that the pipe says is to be made on board, the distance that says so.
+    pub field_weld: Option<i64>,
 }
 
 /// The forms of what is derived. Angles are in thousandths of a degree.
@@ -212,6 +216,14 @@ impl<'a> Cutting<'a> {
             }
         }
         stretches.extend(piece([reached, length]));
-        Some(Self { run, row: None, stretches, inputs: Vec::new(), sequels: Vec::new(), legs: Vec::new() })
+        Some(Self {
+            run,
+            row: None,
+            stretches,
+            inputs: Vec::new(),
+            sequels: Vec::new(),
+            legs: Vec::new(),
+            rows: Vec::new(),
+        })
     }
 }

@@ -1,15 +1,16 @@
 //! Freezes from before level 9, which were made without their cuts.
 //!
-//! Such a freeze is given them once, as they stand. A pipe that 0.6.0 would list then stays listed, so that rule is here.
+//! Such a freeze is given them once, as 0.6.0 would cut them then. A pipe that 0.6.0 would list stays listed, so that rule is here.
 
 use loft_layout::raw::PIPE_KIND;
 use loft_layout::{Cuts, FreezeView, KeptCut, Layout, Reading, ShapeView, format_mm};
 
 use super::Cutting;
 use super::frozen::kept;
-use crate::nearby::Nearby;
+use crate::contacts::Contact;
+use crate::joints::Part;
 use crate::spec::{Row, spec_of};
-use crate::{Fittings, HEIGHTS, Plant, ShapePiping};
+use crate::{Fittings, HEIGHTS, Plant, Problem, ProblemKind, ShapePiping};
 
 /// The first freeze that can be given its cuts now. One in breach waits, since it is not cut as it was frozen.
 pub fn freeze_lacking_cuts(layout: &Layout) -> Option<FreezeView<'_>> {
@@ -22,21 +23,38 @@ pub fn cuts_to_adopt<'a>(layout: &'a Layout, freeze: FreezeView<'a>) -> Cuts {
     let pipes = Vec::from_iter(freeze.shapes().filter(|it| it.kind() == PIPE_KIND));
     let keep = |fittings: &Fittings<'a>, pipe: ShapeView<'a>| {
         let cutting = fittings.cutting(pipe);
-        let doubt = fittings.plant.doubt_by_causes(&fittings.atlas, pipe, cutting.as_ref());
+        let seats = fittings.bearing_on(pipe.slot()).filter(|it| it.span.is_some());
+        let loose = seats.filter_map(|it| it.fitting).find(|it| !it.is_frozen());
+        let doubt = fittings.plant.doubt_by_causes(pipe, cutting.as_ref()).or(loose.map(is_cut_by));
         (pipe.origin(), doubt.map_or_else(|| kept(cutting.as_ref()), KeptCut::Doubted))
     };
-    Cuts { pipes: Fittings::of(layout).for_each(&pipes, keep), renews: Vec::new() }
+    let mut fittings = Fittings::of(layout);
+    fittings.plant.is_as_in_0_6_0 = true;
+    Cuts { pipes: fittings.for_each(&pipes, keep), renews: Vec::new() }
+}
+
+fn is_cut_by(input: ShapeView) -> String {
+    let row = Row::of(input).map(|it| format!("the row of “{}” for bore {}", it.spec, format_mm(it.bore)));
+    format!("is cut by {}, which was not frozen with it", row.unwrap_or(input.name().into()))
 }
 
 impl Plant<'_> {
+    /// A fitting that is not frozen, and comes off a pipe of such a freeze.
+    pub(crate) fn unfrozen_fitting(self, fitting: u32, pipe: u32, contact: Contact) -> Option<Problem> {
+        let Contact::Joint(span) = contact else { return None };
+        let (own, frozen) = (self.layout.shape_at(fitting)?, self.layout.shape_at(pipe)?);
+        let freeze = frozen
+            .freeze()
+            .filter(|it| it.lacks_cuts() && !own.is_frozen() && self.is_shortened_by(pipe, span))?;
+        let message =
+            format!("{} is not frozen, and cuts {} of {}", own.name(), frozen.name(), freeze.sign());
+        Some(self.between(ProblemKind::Overlap, &[fitting, pipe], self.spot(Part::fitting(fitting)), message))
+    }
+
     /// Something that decides how a frozen pipe is cut, and that no freeze holds or that its last did not see.
-    pub(super) fn doubt_by_causes(
-        self,
-        index: &dyn Nearby,
-        pipe: ShapeView,
-        cutting: Option<&Cutting>,
-    ) -> Option<String> {
-        let first = pipe.freeze()?;
+    pub(super) fn doubt_by_causes(self, pipe: ShapeView, cutting: Option<&Cutting>) -> Option<String> {
+        // One that cannot be cut has another problem.
+        let first = pipe.freeze().filter(|_| cutting.is_some() || spec_of(pipe).is_none())?;
         let last = self.layout.freezes().filter(|it| it.was_made_of(pipe.id())).last().unwrap_or(first);
         let is_used = |reading| match reading {
             Reading::Heights => HEIGHTS.iter().any(|name| pipe.attribute(name).is_some()),
@@ -46,16 +64,9 @@ impl Plant<'_> {
         if let Some(reading) = Reading::ALL.into_iter().find(|&it| is_used(it) && is_later(it)) {
             return Some(format!("{} have been turned on since", reading.as_str()));
         }
-        let seats = self.seats(index, pipe.slot()).into_iter();
-        let fittings = seats.filter(|it| it.span.is_some_and(|span| self.is_shortened_by(pipe.slot(), span)));
-        let inputs = cutting.into_iter().flat_map(|it| &it.inputs).filter_map(|&it| self.layout.shape_at(it));
-        if let Some(input) = inputs.chain(fittings.filter_map(|it| it.fitting)).find(|it| !it.is_frozen()) {
-            let row =
-                Row::of(input).map(|it| format!("the row of “{}” for bore {}", it.spec, format_mm(it.bore)));
-            return Some(format!(
-                "is cut by {}, which was not frozen with it",
-                row.unwrap_or(input.name().into())
-            ));
+        let mut inputs = cutting?.inputs.iter().filter_map(|&it| self.layout.shape_at(it));
+        if let Some(input) = inputs.find(|it| !it.is_frozen()) {
+            return Some(is_cut_by(input));
         }
         // A pipe that is welded straight on takes half a gap from it, and equipment does not.
         let is_newcomer = |host: &ShapeView| {

@@ -15,7 +15,7 @@ use crate::spec::Size;
 use crate::{Plant, ProblemKind, ShapePiping};
 
 impl Plant<'_> {
-    /// The pipe whose row a fitting is of: a tee's largest, or else the one that it is on. The oldest breaks a tie.
+    /// The pipe whose row a fitting is of: a tee's largest, or else the one that it is on. The first breaks a tie.
     pub(crate) fn pipe_sizing(self, fitting: u32, berths: &[(u32, Berth)]) -> Option<u32> {
         let unfitness = |&&(pipe, berth): &&(u32, Berth)| match self.raw().kind(fitting) {
             "tee" => -self.bore(pipe).unwrap_or(0),
@@ -38,7 +38,7 @@ impl<'a> Cutter<'a, '_> {
             return Ok(block(None, berth.span, Side::Plain));
         }
         let legs = self.legs_of(seat, fitting.slot(), middle)?;
-        self.legs.extend(legs.iter().filter(|_| !fitting.is_straight()).map(|leg| (middle, leg.way)));
+        self.legs.extend(legs.iter().filter(|_| !fitting.is_straight()).map(|&leg| (middle, leg)));
         if fitting.kind() == "tee" {
             let pipes = Vec::from_iter(seat.berths.iter().map(|it| it.0));
             let (row, _) = self.largest(middle, &pipes)?;
@@ -46,6 +46,19 @@ impl<'a> Cutter<'a, '_> {
             self.reduce(&mut block, row, [0, 1].map(|side| !berth.covers(self.run, side)))?;
             self.inputs.extend(pipes);
             return Ok(block);
+        }
+        for side in (0..2).filter(|_| fitting.is_straight() && !self.plant.is_as_in_0_6_0).collect::<Vec<_>>()
+        {
+            if legs.iter().all(|leg| !leg.way.goes_with(self.run.way(side))) {
+                let is_open = fitting
+                    .layout()
+                    .shape_at(self.pipe)
+                    .and_then(|it| it.ends().nth(side))
+                    .is_some_and(|it| it.is_declared());
+                let short_by = if is_open { 0 } else { (berth.reach[side] - berth.span[side]).abs() };
+                self.check_reach(fitting.slot(), short_by, middle)?;
+                self.follow_row(fitting.slot(), berth.reach[side], side)?;
+            }
         }
         let owner = self.plant.pipe_sizing(fitting.slot(), &seat.berths).unwrap_or(self.pipe);
         let row = self.plant.row_of(owner, self.pipe)?;
@@ -125,6 +138,10 @@ impl<'a> Cutter<'a, '_> {
                 let mut is_flush = is_close(ends[side]);
                 let onward = legs.iter().filter(|leg| leg.way.goes_with(run.way(side)));
                 match Vec::from_iter(onward)[..] {
+                    [] if !plant.is_as_in_0_6_0 => {
+                        against = against
+                            .or_else(|| plant.bolted_to(self.index, flange, run, berth.reach[side], side));
+                    }
                     [] => {
                         against = against.or_else(|| {
                             plant
@@ -133,12 +150,7 @@ impl<'a> Cutter<'a, '_> {
                         })
                     }
                     [leg] if leg.pipe == pipe => {}
-                    ref onward => {
-                        self.sequels.extend(
-                            onward.iter().map(|leg| leg.pipe).filter(|&it| is_flush && it != self.pipe),
-                        );
-                        is_flush = false;
-                    }
+                    _ => is_flush = false,
                 }
                 self.inputs.extend(against);
                 faces.extend((against.is_some() || is_flush).then(|| run.way(side)));

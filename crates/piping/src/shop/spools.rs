@@ -13,37 +13,15 @@ use crate::ShapePiping;
 use crate::flow::along_flow;
 use crate::space::apart;
 use crate::spec::Size;
-use crate::tags::stated_tag;
 
 /// Components that the shop welds together.
 pub struct Spool {
-    /// It [follows from](Self::name_for) its oldest pipe, and what its first piece of that comes after.
+    /// It [follows from](Self::name_for) one of its pieces.
     pub name: String,
     /// Their places, in order.
     pub components: Vec<usize>,
     /// Along its centre lines, between their corners.
     pub length: i64,
-}
-
-/// So many characters that stand for a text in every release. None is easily read as another.
-fn code_of(text: &str, length: usize) -> String {
-    const DIGITS: &[u8; 32] = b"0123456789ABCDEFGHJKMNPQRSTVWXYZ";
-    let hash = blake3::hash(text.as_bytes());
-    hash.as_bytes()[..length].iter().map(|&it| char::from(DIGITS[usize::from(it) % DIGITS.len()])).collect()
-}
-
-impl Spool {
-    /// The name of the one that starts at a place: a pipe's id, `/`, and what the piece comes after. With no line, the code
-    /// is longer, since it has to differ from all others in the ship.
-    pub fn name_for(line: Option<&str>, place: &str) -> String {
-        match line {
-            Some(line) => format!("{line:.80}/{}", code_of(place, 6)),
-            None => {
-                let code = code_of(place, 12);
-                format!("{}/{}", &code[6..], &code[..6])
-            }
-        }
-    }
 }
 
 impl<'a> Component<'a> {
@@ -147,13 +125,6 @@ impl<'a> Works<'a> {
                 component.spool = Some(spool);
             }
         }
-        for spool in &mut self.spools {
-            let components = spool.components.iter().map(|&at| &self.components[at]);
-            let first =
-                components.min_by_key(|it| !matches!(it.item, Item::Piece)).expect("it has a component");
-            let place = format!("{}/{}", first.pipe.name(), first.mark);
-            spool.name = Spool::name_for(stated_tag(first.pipe).as_deref(), &place);
-        }
     }
 
     /// A spool's components.
@@ -161,7 +132,7 @@ impl<'a> Works<'a> {
         spool.components.iter().map(|&at| &self.components[at])
     }
 
-    /// The pipes that a spool has pieces of, or with no pieces that it lies on, oldest first.
+    /// The pipes that a spool has pieces of, or with no pieces that it lies on, in order.
     pub fn pipes_of(&self, spool: &Spool) -> Vec<ShapeView<'a>> {
         let has_pieces = self.parts_of(spool).any(|it| matches!(it.item, Item::Piece));
         let parts = self.parts_of(spool).filter(|it| !has_pieces || matches!(it.item, Item::Piece));

@@ -4,10 +4,11 @@ use loft_layout::ShapeView;
 use loft_layout::raw::PIPE_KIND;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::names::Mark;
 use super::{Cutting, Derived, Form, Item};
-use crate::Fittings;
 use crate::space::{Spot, apart};
 use crate::spec::Row;
+use crate::{Fittings, Plant, Seat};
 
 /// Two pipes may put one port this far apart: each may miss a fitting's middle by a millimetre.
 const SAME_PORT: i64 = 2500;
@@ -16,14 +17,15 @@ const SAME_PORT: i64 = 2500;
 pub struct Component<'a> {
     /// What it is.
     pub item: Item<'a>,
-    /// The oldest pipe that has it.
+    /// The first pipe that has it.
     pub pipe: ShapeView<'a>,
     /// That pipe's row, if it has a specification.
     pub row: Option<Row<'a>>,
     /// Its place among that pipe's stretches.
     pub stretch: usize,
-    /// What tells it from the others of that pipe, and lasts while the fitting that is drawn before it does.
-    pub(super) mark: String,
+    pub(super) mark: Mark<'a>,
+    /// The slot of the pipe whose papers have it, if it is in no spool.
+    pub owner: u32,
     /// Its middle, or where its legs meet.
     pub centre: Spot,
     /// What it takes up along that pipe, which for a piece is its length.
@@ -62,13 +64,13 @@ pub struct Weld<'a> {
 /// What some pipes are made of, with all that is welded to them.
 #[derive(Default)]
 pub struct Works<'a> {
-    /// By their pipes, oldest first, and then from the start of each.
+    /// By their pipes' [precedence](Plant::precedence), and then from the start of each.
     pub components: Vec<Component<'a>>,
     /// In the same order.
     pub welds: Vec<Weld<'a>>,
     /// In the order of their first components.
     pub spools: Vec<super::Spool>,
-    /// The pipes that cannot be cut, oldest first.
+    /// The pipes that cannot be cut, in that order.
     pub uncut: Vec<ShapeView<'a>>,
     places: FxHashMap<Key, usize>,
 }
@@ -127,21 +129,26 @@ impl<'a> Works<'a> {
         while !next.is_empty() {
             let more = fittings.for_each(&next, |fittings, pipe| (pipe, fittings.cutting(pipe)));
             let joined = more.iter().flat_map(|(pipe, it)| {
-                it.iter().flat_map(Cutting::welded_to).filter_map(|slot| pipe.layout().shape_at(slot))
+                it.iter()
+                    .flat_map(|it| it.welded_to(fittings))
+                    .filter_map(|slot| pipe.layout().shape_at(slot))
             });
             next = joined.filter(|it| it.kind() == PIPE_KIND && known.insert(it.slot())).collect();
             cuttings.extend(more);
         }
-        cuttings.sort_by_key(|it| it.0.id());
+        let plant = fittings.plant;
+        cuttings.sort_by_cached_key(|it| plant.precedence(it.0.slot()));
         let (mut works, mut spares) = (Self::default(), Vec::new());
-        for (pipe, cutting) in cuttings {
+        for (pipe, cutting) in &cuttings {
             match cutting {
-                Some(cutting) => works.add(pipe, &cutting, &mut spares),
-                None => works.uncut.push(pipe),
+                Some(cutting) => works.add(plant, *pipe, cutting, &mut spares),
+                None => works.uncut.push(*pipe),
             }
         }
         works.complete(spares);
+        cuttings.iter().flat_map(|it| &it.1).for_each(|cutting| works.bolt_on(cutting));
         works.split();
+        works.name_spools(plant.is_as_in_0_6_0);
         works
     }
 
@@ -151,11 +158,18 @@ impl<'a> Works<'a> {
     }
 
     /// An end of a fitting that the pipe does not come out of is `spare`: it may be no port, as opposite a tee's branch.
-    fn add(&mut self, pipe: ShapeView<'a>, cutting: &Cutting<'a>, spares: &mut Vec<(usize, Spot, i64)>) {
+    fn add(
+        &mut self,
+        plant: Plant<'a>,
+        pipe: ShapeView<'a>,
+        cutting: &Cutting<'a>,
+        spares: &mut Vec<(usize, Spot, i64)>,
+    ) {
         let Cutting { run, row, ref stretches, .. } = *cutting;
         let bore = if let Some(loft_layout::Value::Number(bore)) = pipe.value("bore") { bore } else { 0 };
-        let (mut after, mut count, mut places) = (None, 0, Vec::new());
-        for (at, stretch) in stretches.iter().enumerate() {
+        let mut places = Vec::new();
+        for ((at, stretch), mark) in stretches.iter().enumerate().zip(Mark::all(plant, pipe.slot(), cutting))
+        {
             let (key, item) = (Key::of(pipe, at, &stretch.item), stretch.item.clone());
             let span = match &item {
                 Item::Placed(seat, _) if row.is_none() => seat.span.unwrap_or(stretch.span),
@@ -163,16 +177,11 @@ impl<'a> Works<'a> {
             };
             let centre =
                 if let Item::Derived(it) = &item { it.centre } else { run.at(span[0].midpoint(span[1])) };
-            match &item {
-                Item::Placed(seat, _) => (after, count) = (Some(seat.name.clone()), 0),
-                Item::Piece => count += 1,
-                Item::Derived(_) => {}
-            }
-            let mark = match (&item, &after) {
-                (Item::Piece, Some(fitting)) if count == 1 => fitting.to_string(),
-                (Item::Piece, Some(fitting)) => format!("{fitting}.{count}"),
-                (Item::Piece, None) => count.to_string(),
-                _ => format!("0.{at}"),
+            let owner = match &item {
+                _ if plant.is_as_in_0_6_0 => None,
+                Item::Placed(seat, _) => seat.berths.first().map(|it| it.0),
+                Item::Derived(it) => Some(it.owner),
+                Item::Piece => None,
             };
             let place = *self.places.entry(key).or_insert_with(|| match item {
                 Item::Derived(Derived { form: Form::Weld, row, skew, .. }) => {
@@ -187,6 +196,7 @@ impl<'a> Works<'a> {
                         row,
                         stretch: at,
                         mark,
+                        owner: owner.unwrap_or(pipe.slot()),
                         centre,
                         length,
                         ports,
@@ -198,8 +208,8 @@ impl<'a> Works<'a> {
             places.push((place, span));
         }
         for (at, (stretch, &(place, span))) in stretches.iter().zip(&places).enumerate() {
-            if let Item::Derived(Derived { form: Form::Weld, is_field, .. }) = stretch.item {
-                self.welds[place].is_field |= is_field;
+            if let Item::Derived(Derived { form: Form::Weld, field_weld, .. }) = stretch.item {
+                self.welds[place].is_field |= field_weld.is_some();
                 continue;
             }
             for (beside, spot) in [at.checked_sub(1), Some(at + 1)].into_iter().zip(span.map(|it| run.at(it)))
@@ -222,6 +232,49 @@ impl<'a> Works<'a> {
         }
     }
 
+    /// Adds the fittings beyond a pipe's ends that are on no pipe, and tells each bolted face what it meets.
+    fn bolt_on(&mut self, cutting: &Cutting<'a>) {
+        for row in &cutting.rows {
+            let Some(&first) = self.places.get(&Key::Placed(row.first)) else { continue };
+            let Component { pipe, stretch, owner, ref mark, ref ports, .. } = self.components[first];
+            let (mark, bore, mut before) = (mark.clone(), ports.first().map_or(0, |it| it.bore), first);
+            for &(slot, faces) in &row.loose {
+                let Some(fitting) = pipe.layout().shape_at(slot) else { continue };
+                let place = *self.places.entry(Key::Placed(slot)).or_insert_with(|| {
+                    let seat =
+                        Seat { name: fitting.name(), fitting: Some(fitting), span: None, berths: Vec::new() };
+                    self.components.push(Component {
+                        item: Item::Placed(seat, cutting.row),
+                        pipe,
+                        row: cutting.row,
+                        stretch,
+                        mark: mark.clone(),
+                        owner,
+                        centre: cutting.run.at(faces[0].midpoint(faces[1])),
+                        length: (faces[1] - faces[0]).abs(),
+                        ports: faces
+                            .map(|it| Port { at: cutting.run.at(it), bore, weld: None, next: None })
+                            .into(),
+                        spool: None,
+                    });
+                    self.components.len() - 1
+                });
+                self.bolt(std::mem::replace(&mut before, place), place);
+            }
+            if let Some(&last) = row.last.and_then(|it| self.places.get(&Key::Placed(it))) {
+                self.bolt(before, last);
+            }
+        }
+    }
+
+    fn bolt(&mut self, one: usize, other: usize) {
+        for [own, next] in [[one, other], [other, one]] {
+            let towards = self.components[next].centre;
+            let face = self.components[own].ports.iter_mut().min_by_key(|it| apart(it.at, towards));
+            face.filter(|it| it.weld.is_none()).into_iter().for_each(|it| it.next = Some(next));
+        }
+    }
+
     /// Gives each fitting as many ports as it has, and tells each port what is across its weld.
     fn complete(&mut self, spares: Vec<(usize, Spot, i64)>) {
         for (place, spot, bore) in spares {
@@ -241,13 +294,18 @@ impl<'a> Works<'a> {
 }
 
 impl Cutting<'_> {
-    /// The slots of the shapes that a weld could lead to.
-    fn welded_to(&self) -> impl Iterator<Item = u32> {
+    /// The slots of the shapes that a weld or a bolted face could lead to.
+    fn welded_to(&self, fittings: &Fittings) -> impl Iterator<Item = u32> {
+        let mates = self
+            .rows
+            .iter()
+            .filter_map(|it| it.last)
+            .flat_map(|it| fittings.plant.berths(&fittings.atlas, it));
         let seats = self.stretches.iter().filter_map(|it| match &it.item {
             Item::Placed(seat, Some(_)) => Some(seat),
             _ => None,
         });
         let beyond = seats.flat_map(|seat| seat.berths.iter().map(|it| it.0));
-        self.inputs.iter().chain(&self.sequels).copied().chain(beyond)
+        self.inputs.iter().chain(&self.sequels).copied().chain(beyond).chain(mates.map(|it| it.0))
     }
 }

@@ -126,6 +126,9 @@ export function showComparison(name: string): void {
         ...section("constraint", found.constraint_counts, found.constraints.map(constraintRow), more),
         ...section("check", found.check_counts ?? {}, checks.map(constraintRow), more),
         ...(found.spool_counts ? section("spool", found.spool_counts, spools.map(constraintRow), more) : []),
+        ...(found.renamed_spools ?? []).map(({ spool, was }) =>
+          h("p", { class: "note" }, `Spool ${was} still serves, and is now called ${spool}.`),
+        ),
       );
     } catch (error) {
       if (!signal.aborted) fill(result, h("p", { class: "error" }, sentence(error)));

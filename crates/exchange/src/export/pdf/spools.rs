@@ -46,7 +46,7 @@ fn letter(number: usize) -> String {
 }
 
 /// What an end of a spool goes to.
-fn beyond(making: &Making, at: usize, port: usize) -> String {
+pub fn beyond(making: &Making, at: usize, port: usize) -> String {
     let (works, component) = (&making.works, &making.works.components[at]);
     let port = component.ports[port];
     let name = |it: &Component| match (it.spool, &it.item) {

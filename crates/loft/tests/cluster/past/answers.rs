@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::fs;
 
+use loft_layout::Layout;
 use serde::Deserialize;
 use serde_json::Value;
 
 use super::stored::{Sample, says_all_of};
 use super::{beside, command, offline, run};
-use crate::harness::{Cluster, assert_converged, eventually};
+use crate::harness::{Api, Cluster, assert_converged, eventually};
 
 #[derive(Deserialize)]
 struct Answers {
@@ -32,6 +33,22 @@ fn without_twins(mut lines: Value) -> Value {
     lines
 }
 
+/// The spools of 0.6.0's sample that have other names now.
+const RENAMED: [[&str; 2]; 2] = [["SJKMVH/37VKR7", "RG3ME8/Z1FKCN"], ["DC8YWC/PQERFX", "T18CGT/MJAF9T"]];
+
+/// The layout's digest, less the parts that give older freezes their cuts once the level is raised.
+fn digest_without_cuts(cluster: &Cluster) -> Value {
+    let mut layout = Layout::new();
+    eventually("no part awaits its verdict", || {
+        layout = Layout::load(&Api::at(cluster, "a-1").bytes("snapshot")).unwrap();
+        layout.unjudged_count() == 0
+    });
+    let parts = layout.raw().freezes().filter(|it| it.1.loosens() && it.1.values().is_empty());
+    Vec::from_iter(parts.map(|it| it.0)).into_iter().for_each(|id| layout.raw_mut().drop_freeze(id));
+    layout.solve();
+    loft_release::Digest(layout.digest()).to_string().into()
+}
+
 /// JSON may have further fields, and any other text is the same.
 #[track_caller]
 fn assert_says(question: &str, mut command: std::process::Command, old: &str) {
@@ -41,7 +58,18 @@ fn assert_says(question: &str, mut command: std::process::Command, old: &str) {
         // The live layout's lists have gained a column since 0.5.0.
         new = new.replace(",allowances\r", "\r").replace(",none: no specification\r", "\r").into();
     }
-    let lines = |text: &str| text.lines().map(str::parse::<Value>).collect::<Result<Value, _>>().ok();
+    if !question.contains("release") {
+        // The live layout names a bare piece after a tee by that branch. Releases keep their names.
+        new = RENAMED.iter().fold(new.into_owned(), |text, [old, new]| text.replace(new, old)).into();
+    }
+    let lines = |text: &str| {
+        let mut lines = text.lines().map(str::parse::<Value>).collect::<Result<Value, _>>().ok()?;
+        if question == "spools --json" {
+            // They are in the order of their pipes' ids, and no longer of their ages.
+            lines[0]["spools"].as_array_mut()?.sort_by_key(|it| it["name"].to_string());
+        }
+        Some(lines)
+    };
     let is_widened = question.contains("--json")
         && lines(old).zip(lines(&new)).is_some_and(|(old, new)| says_all_of(&old, &without_twins(new)));
     let errors = String::from_utf8_lossy(&output.stderr);
@@ -65,7 +93,9 @@ impl Sample {
                 inbox,
             );
         }
-        assert_eq!(digest, old.digest);
+        if digest != old.digest {
+            assert_eq!(digest_without_cuts(cluster), old.digest);
+        }
     }
 }
 

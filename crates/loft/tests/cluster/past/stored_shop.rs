@@ -9,7 +9,7 @@ use serde_json::json;
 use super::answers::raise;
 use super::stored::Sample;
 use super::{beside, run};
-use crate::harness::{Copy, assert_converged};
+use crate::harness::{Api, Copy, assert_converged, eventually};
 
 const SHOP: Sample = Sample::with_answers("0.6.0");
 
@@ -73,6 +73,10 @@ fn the_relations_and_bounds_of_0_6_0_hold_and_can_be_removed() {
 fn the_frozen_spools_of_0_6_0_are_held_and_watched() {
     let cluster = SHOP.cluster();
     raise(&cluster);
+    eventually("the freezes have their cuts", || {
+        let layout = loft_layout::Layout::load(&Api::at(&cluster, "a-1").bytes("snapshot")).unwrap();
+        layout.freezes().all(|it| !it.lacks_cuts())
+    });
     let mut copy = cluster.copy("a");
     for n in [1, 2] {
         let values = json!({format!("R1_{n}.z2"): 1});
@@ -89,6 +93,7 @@ fn the_frozen_spools_of_0_6_0_are_held_and_watched() {
         }
         let problems = copy.sync().ask(json!({"op": "problems"}), "problems").to_string();
         assert!(problems.contains(&format!("recut:P5_{n}")), "{problems}");
+        assert!(problems.contains("where it was frozen at 1367.714 mm"), "{problems}");
     }
 }
 
