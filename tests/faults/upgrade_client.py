@@ -1,4 +1,4 @@
-"""Upgrades a cluster under running clients of the last release that cannot read what follows. scripts/test-upgrade runs it.
+"""Upgrades a cluster under running clients of the last release. scripts/test-upgrade runs it.
 
 The variables are those of upgrade.py.
 """
@@ -28,17 +28,20 @@ with Cluster("--sites", "1", "--servers", "3") as cluster:
     install("LOFT_NEW")
     cluster.loft("cluster", "upgrade")
     colleague = Copy(cluster, "a")
-    colleague.edit("create", shape="New", kind="box", x=3, w=4)
-    colleague.edit("define", constraint="root", eq="New.y := hypot(New.x, New.w)")
+    colleague.edit("create", shape="New", kind="pipe", x2=300, bore=50)
+    colleague.edit("create", shape="Pushed", kind="box")
+    colleague.edit("define", constraint="clear", eq="Pushed.x >= New.x2 + 5")
+    colleague.edit("freeze", freeze="block", shapes=["New"])
     sync(colleague)
 
     for script in scripts.values():
         script.ask("online")
-    need(all(scripts["Bare"].saved(it) for it in moves["Bare"]), "the client with no folder has not saved its moves")
     for shape, script in scripts.items():
-        until(lambda script=script: script.get("New.y") == [5], "it has not gone on as the new program", 60)
-        need(script.ask("delete", shape=shape)["event"] == "refused", "it has guessed which shape a renamed id means")
+        need(all(script.saved(it) for it in moves[shape]), "a client has not saved its moves")
+        until(lambda script=script: script.get("Pushed.x") == [305], "it has no news", 60)
+        need(script.get(f"{shape}.label") == ["own"], "it has forgotten which shape a renamed id means")
         sync(script)
         values = script.get(f"'{own[shape]}'.x", f"{shape}.x", f"{shape}.label")
         need(values == [20, 0, "theirs"], f"its shape and the colleague's have {values}")
-    print("The old clients saved their edits, and went on as the new program.")
+        need(script.ask("digest")["digest"] == colleague.ask("digest")["digest"], "it differs from a new client")
+    print("The old clients saved their edits, and went on.")
