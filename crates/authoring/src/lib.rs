@@ -34,7 +34,7 @@ pub use draft::{Author, Authored, Authoring, has_unrecorded_order};
 pub use import::{Delivery, LOAD_WEIGHT, LOOK_INTERVAL_US, Next, Rehearsal, Sweeper};
 pub use obstacles::obstacles;
 pub use old_slopes::{adjust_alike, restating_old_slopes};
-pub use relations::bounds::{margin_of, wanted_by, wanted_for};
+pub use relations::bounds::{anchor_of, formula_over, is_wanted, margin_of, wanted_by, wanted_for};
 pub use relations::levers::Levers;
 pub use relations::repairs::repairs_for;
 pub use relations::{bounds_of, enforcer_of, keeper_of, may_imply_more, relating};

@@ -8,7 +8,7 @@ use loft_layout::{Hold, Id, Layout, Piece, Request, Value, Writer, attribute_nam
 
 use crate::ranks::Ranking;
 use crate::seen::Stamp;
-use crate::step::{Part, Step, Write, find, line_of, lines_of};
+use crate::step::{Locked, Part, Step, Write, find, line_of, lines_of};
 
 /// A view's edits are dated this far ahead, so that they outrank the live edits which it merges later.
 pub(crate) const AHEAD_US: u64 = 3 << 50;
@@ -75,6 +75,23 @@ pub(crate) fn lay(trial: &mut Trial, Stamp { time_us, writer }: Stamp, part: &Pa
     };
     (trial.time_us, trial.writer) = (time_us.min(MAX_TIME_US) + AHEAD_US, writer_in_views(writer));
     trial.make(&requests);
+    if let Part::Write(writes) = part {
+        trial
+            .questions
+            .extend(writes.iter().flat_map(|it| &it.locked).filter_map(|it| miss(&trial.layout, it)));
+    }
+}
+
+/// The question about a write that went through, if what it was worked out from has changed, so that it comes to another value.
+fn miss(layout: &Layout, write: &Locked) -> Option<Question> {
+    let (shape, aim) = (find(layout, write.line)?, write.value.as_ref()?);
+    let found = attribute_of(shape, &write.field).map(|it| it.value()).filter(|it| it != aim)?;
+    Some(Question::about(
+        Doubt::Missed,
+        shape,
+        &write.field,
+        &format!("would be {}, and not {}", in_words(&found), in_words(aim)),
+    ))
 }
 
 fn misfit(message: String) -> Question {

@@ -3,12 +3,12 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use loft_authoring::{Fit, Refitter};
+use loft_authoring::{Fit, Refitter, is_wanted};
 use loft_layout::{FreezeView, Id, Layout, Piece, Request, Value};
 use loft_piping::ShapePiping;
 use rustc_hash::FxHashSet;
 
-use crate::meet::{Target, meet, writable, write_missed};
+use crate::meet::{Target, meet, meet_through_bounds, writable, write_missed};
 use crate::plan::tie_in_words;
 use crate::{
     Aim, Base, Change, Difference, Doubt, Kept, Plan, Question, Trial, attribute_of, find_same, gist_of,
@@ -73,6 +73,8 @@ impl Difference {
         let mut stays = self.near(now, &trial);
         let mut aims = self.aims.clone();
         aims.extend(stays.extract_if(.., |it| whole.contains(&it.shape.1.origin)));
+        // The bounds that stay need it.
+        aims.retain(|it| it.to != Value::Absent || !is_for_wanted(&trial.layout, it));
         aims.sort_by_key(|it| !it.is_source);
         let own = FxHashSet::from_iter(kept.iter().map(|it| (it.shape.origin, &it.field)));
         let own = Vec::from_iter(
@@ -82,7 +84,13 @@ impl Difference {
             (targets(&trial.layout, aims.iter().chain(&own)), targets(&trial.layout, &stays));
         stays.extend(self.make.iter().flat_map(|piece| rounded_on_return(&trial.layout, piece)));
         meet(&mut trial, &firm, &stays);
+        if trial.layout.has_relations() {
+            let places = aims.iter().filter(|it| !is_for_wanted(&trial.layout, it));
+            let places = targets(&trial.layout, places);
+            meet_through_bounds(&mut trial, &places);
+        }
         self.turn_with_pipes(now, &mut trial, &mut aims);
+        aims.retain(|it| !is_for_wanted(&trial.layout, it));
         judge(&Base { aims: &aims, kept, may_ripple: false, work_since }, now, trial)
     }
 
@@ -234,6 +242,11 @@ fn rounded_on_return(layout: &Layout, piece: &Piece) -> Vec<Target> {
         (1..=ROUNDING).contains(&now.abs_diff(*then)).then(target)
     };
     values.iter().filter_map(target).collect()
+}
+
+/// Whether an aim is for where a bounded shape is wanted. That only serves the aim for where the shape is.
+fn is_for_wanted(layout: &Layout, aim: &Aim) -> bool {
+    layout.shape_by(aim.shape.1).and_then(|it| attribute_of(it, &aim.field)).is_some_and(is_wanted)
 }
 
 fn renaming([old, new]: &[String; 2]) -> Question {

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use loft_authoring::Authoring;
-use loft_layout::{AttributeView, Field, Handle, Hold, Id, Layout, Piece, Request, attribute_name};
+use loft_authoring::{Authoring, is_wanted};
+use loft_layout::{
+    AttributeView, Field, Handle, Hold, Id, Layout, Piece, Request, attribute_name, limits_in,
+};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::change::{deeds, ties_only_in};
@@ -134,6 +136,7 @@ impl Hearing<'_> {
                     continue;
                 }
                 let is_meant = base.may_ripple
+                    || [shape, result].into_iter().any(|it| attribute_of(it, field).is_some_and(is_wanted))
                     || aimed.contains(&(shape.id(), field))
                     || was.or_empty(field) == is.or_empty(field)
                     || attribute_of(shape, field)
@@ -154,7 +157,9 @@ impl Hearing<'_> {
     fn ask_about_ties(&mut self, untied: &BTreeMap<Id, Piece>, tied: &BTreeMap<Id, Piece>) {
         let going = untied.iter().map(|(&id, tie)| (tie, Change::Untying(id, tie), "removed"));
         for (tie, change, fate) in going.chain(tied.values().map(|tie| (tie, Change::Tying(tie), "made"))) {
-            if !tie.shapes().iter().any(|it| self.asked.contains(&it.1.origin))
+            // The formula for some bounds is nobody's work, and their checks are asked about.
+            if tie.request().stated().is_none_or(|it| limits_in(it.1).is_none())
+                && !tie.shapes().iter().any(|it| self.asked.contains(&it.1.origin))
                 && let Some(work) = (self.base.work_since)(&change)
             {
                 let message = format!("{} {work}, and would be {fate}", tie_in_words(tie));

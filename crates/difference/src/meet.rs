@@ -2,6 +2,7 @@
 //!
 //! Writes stand only if they meet more aims than they spoil. So where aims conflict, a second run finds nothing to do.
 
+use loft_authoring::{Authoring, formula_over};
 use loft_layout::{Field, Hold, Id, Layout, Request, Value, attribute_name};
 
 use crate::{Trial, attribute_of, shows};
@@ -22,8 +23,7 @@ impl Target {
     }
 }
 
-/// Meets every target if it can. If not, the aims win, and pull along what was to stay. Afterwards only the trial's
-/// requests and questions count, and not its layout.
+/// Meets every target if it can. If not, the aims win, and pull along what was to stay.
 pub(crate) fn meet(trial: &mut Trial, aims: &[Target], stays: &[Target]) {
     let [free_aims, stays] = [aims, stays].map(|it| writable(&trial.layout, it));
     write_missed(trial, &stays);
@@ -33,11 +33,29 @@ pub(crate) fn meet(trial: &mut Trial, aims: &[Target], stays: &[Target]) {
     if missed(&trial.layout, stays.iter().copied()) == 0 {
         return;
     }
-    let (made, asked, misses) = (trial.requests.len(), trial.questions.len(), missed(&trial.layout, aims));
+    let (before, misses) = (trial.clone(), missed(&trial.layout, aims));
     write_missed(trial, &[free_aims, stays.clone()].concat());
     if missed(&trial.layout, stays) > 0 || missed(&trial.layout, aims) > misses {
-        trial.requests.truncate(made);
-        trial.questions.truncate(asked);
+        *trial = before;
+    }
+}
+
+/// Moves each bounded body that misses an aim, by a write that goes through. The trial's layout must be as its requests leave it.
+pub(crate) fn meet_through_bounds(trial: &mut Trial, aims: &[Target]) {
+    for aim in aims {
+        let attribute = trial.layout.shape_with(aim.shape).and_then(|it| attribute_of(it, &aim.field));
+        let Some(name) = attribute
+            .filter(|&it| !aim.is_met(&trial.layout) && formula_over(it).is_some())
+            .map(|it| it.name())
+        else {
+            continue;
+        };
+        let write = Request::Set { values: vec![(name, aim.value.clone())] };
+        let (misses, mut is_better) = (missed(&trial.layout, aims), false);
+        _ = trial.layout.foresee(trial.writer, &write, &mut |after| is_better = missed(after, aims) < misses);
+        if is_better && let Ok(Request::Batch(spelled)) = trial.layout.spell_out(trial.writer, &write) {
+            trial.make(&spelled[1..]);
+        }
     }
 }
 

@@ -342,7 +342,7 @@ impl Editor {
     }
 }
 
-fn both(one: Option<String>, other: Option<String>) -> Option<String> {
+pub(crate) fn both(one: Option<String>, other: Option<String>) -> Option<String> {
     [one, other].into_iter().flatten().reduce(|one, other| format!("{one} {other}"))
 }
 

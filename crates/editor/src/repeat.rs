@@ -3,12 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use loft_formats::{FormatError, Object};
-use loft_layout::{Layout, MAX_LENGTH, Reason, Refusal, Request, Value};
+use loft_layout::{Layout, MAX_LENGTH, Reason, Refusal, Request, Value, attribute_name};
+use loft_piping::relations::MOST_ROUNDING;
 use loft_piping::spec::ROW_KIND;
-use loft_piping::{LayoutPiping, ShapePiping, TAGS};
+use loft_piping::{LayoutPiping, ShapePiping, TAGS, is_a_grade};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::bulk::MAX_HANDLED;
+use crate::clipboard::both;
+use crate::figure::axis_of;
 use crate::geometry::Point;
 use crate::gesture::Originals;
 use crate::length::parse_length;
@@ -16,9 +19,15 @@ use crate::{Editor, Host, Solo, count, items};
 
 const MOST_COPIES: usize = 1_000;
 
-/// The tag with one added to its last number, which keeps its leading zeros. One with no number gets `-2`.
+/// The tag with one added to its last number that is no size, rating or material. That keeps its leading zeros. One with no such
+/// number gets `-2`.
 fn following(tag: &str) -> String {
-    let Some(last) = tag.rfind(|it: char| it.is_ascii_digit()) else { return format!("{tag}-2") };
+    let (mut start, mut last) = (0, None);
+    for word in tag.split(['-', ' ']) {
+        let digit = word.rfind(|it: char| it.is_ascii_digit()).filter(|_| !is_a_grade(word));
+        (last, start) = (digit.map(|at| start + at).or(last), start + word.len() + 1);
+    }
+    let Some(last) = last else { return format!("{tag}-2") };
     let (head, suffix) = tag.split_at(last + 1);
     let stem = head.trim_end_matches('9');
     let zeros = "0".repeat(head.len() - stem.len());
@@ -171,20 +180,53 @@ impl Editor {
             requests.append(&mut copy.requests);
             names.push(originals.iter().cloned().zip(copy.names).collect());
         }
-        (requests, names, remark)
+        let astray = off_their_pitch(host, &requests);
+        (requests, names, both(remark, astray))
     }
 }
 
-/// A text beside the equipment that has its tag gets the new one too.
+/// A remark on the new shapes that a bound or a step keeps from where they are made.
+fn off_their_pitch(host: &mut impl Host, requests: &[Request]) -> Option<String> {
+    let may_hold = |it: &Request| {
+        matches!(it, Request::Restate { .. }) || it.stated().is_some_and(|it| it.1.contains("round("))
+    };
+    requests.iter().any(may_hold).then_some(())?;
+    let mut astray = 0;
+    _ = host.foresee(&Request::Batch(requests.into()), &mut |layout| {
+        for request in requests {
+            let Request::Create { shape, values, .. } = request else { continue };
+            let mut places = values.iter().filter(|it| axis_of(&it.0).is_some());
+            let is_off =
+                |(field, value): &(String, Value)| match (layout.get(&attribute_name(shape, field)), value) {
+                    (Some(Value::Number(now)), Value::Number(made)) => {
+                        now.abs_diff(*made) > MOST_ROUNDING as u64
+                    }
+                    _ => false,
+                };
+            astray += usize::from(places.any(is_off));
+        }
+    });
+    (astray > 0).then(|| format!("A bound or a rule keeps {} off the pitch.", count(astray, "new shape")))
+}
+
+/// A text that has its tag, alone or among other words, gets the new one too.
 fn retag(requests: &mut [Request], new: &FxHashMap<&str, &str>) {
     for request in requests {
         let Request::Create { values, .. } = request else { continue };
         for (_, value) in values.iter_mut().filter(|(field, _)| TAGS.contains(&&**field)) {
-            if let Value::Text(text) = value
-                && let Some(&tag) = new.get(&*loft_layout::tidied(text.trim()))
-            {
-                *text = tag.into();
-            }
+            let Value::Text(text) = value else { continue };
+            let following = |old: &str| new.get(&*loft_layout::tidied(old)).copied();
+            let in_word = |word: &str| {
+                let old = word.trim_matches(|it: char| !it.is_alphanumeric());
+                // A tag that is a plain word or number is too easily something else.
+                let is_clear =
+                    old.contains(char::is_alphabetic) && old.contains(|it: char| it.is_ascii_digit());
+                following(old)
+                    .filter(|_| is_clear)
+                    .map_or_else(|| word.into(), |tag| word.replacen(old, tag, 1))
+            };
+            let in_words = || text.split_inclusive(char::is_whitespace).map(in_word).collect::<String>();
+            *text = following(text.trim()).map_or_else(in_words, Into::into);
         }
     }
 }
@@ -198,6 +240,9 @@ fn a_tag_counts_on_in_its_last_number() {
         ["9", "10"],
         ["Größe 19 aft", "Größe 20 aft"],
         ["Main", "Main-2"],
+        ["V-101-DN50", "V-102-DN50"],
+        ["XV-101-2\"", "XV-102-2\""],
+        ["Н-101", "Н-102"],
     ] {
         assert_eq!(following(tag), next);
     }

@@ -210,6 +210,16 @@ impl<'a> Raw<'a> {
         fn view_of(con: Con, flow: &mut Flow) -> ConstraintView<'a> = view_of;
     }
 
+    /// The constraints that name relations.
+    pub fn enforcers(self) -> impl Iterator<Item = Con> + 'a {
+        self.0.enforcers.iter().map(|it| Con(it.1))
+    }
+
+    /// The relation that a constraint names.
+    pub fn relation_key(self, con: Con) -> Option<crate::RelationKey> {
+        self.0.relation_key(con)
+    }
+
     /// The constraints that are [gears](Form::is_gear), by identity.
     #[inline]
     pub fn gears(self) -> &'a BTreeMap<Id, Con> {

@@ -34,6 +34,7 @@ mod values;
 
 use std::borrow::Cow;
 
+pub use self::tags::is_a_grade;
 use loft_layout::raw::Raw;
 use loft_layout::{Layout, ShapeView, Value, split_attribute};
 pub use loft_layout::{OFFSETS, TURNED_ROUND};

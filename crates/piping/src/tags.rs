@@ -11,14 +11,25 @@ use crate::{Plant, Problem, ProblemKind};
 pub const TAGS: [&str; 2] = ["tag", "label"];
 
 const EQUIPMENT: [&str; 4] = ["pump", "tank", "exchanger", "valve"];
-/// A label that starts so is a size or a rating.
+/// A word that starts so is a size or a rating.
 const NO_TAGS: [&str; 2] = ["DN", "PN"];
+/// So is one that has a number straight after these, or else a steel.
+const GRADES: [&str; 12] = ["SS", "CS", "CL", "SCH", "NPS", "NB", "TP", "AISI", "ANSI", "ASME", "ДУ", "РУ"];
+
+/// Whether a word is a size, a rating or a material, as `DN50`, `2"`, `150#` and `SS316` are.
+pub fn is_a_grade(word: &str) -> bool {
+    let has_a_number =
+        |it: &&str| word.strip_prefix(it).is_some_and(|it| it.starts_with(|it: char| it.is_ascii_digit()));
+    NO_TAGS.iter().any(|it| word.starts_with(it))
+        || GRADES.iter().any(has_a_number)
+        || word.ends_with(['"', '″', '#'])
+}
 
 /// Whether a label is one word of capitals, digits and hyphens, with a number after a letter.
 fn looks_like_a_tag(label: &str) -> bool {
-    label.bytes().all(|it| it.is_ascii_uppercase() || it.is_ascii_digit() || it == b'-')
-        && label.bytes().skip_while(|it| !it.is_ascii_uppercase()).any(|it| it.is_ascii_digit())
-        && !NO_TAGS.iter().any(|it| label.starts_with(it))
+    label.chars().all(|it| it.is_uppercase() || it.is_ascii_digit() || it == '-')
+        && label.chars().skip_while(|it| !it.is_uppercase()).any(|it| it.is_ascii_digit())
+        && !is_a_grade(label)
 }
 
 pub(crate) fn tag_of(shape: ShapeView<'_>) -> Option<Cow<'_, str>> {

@@ -178,7 +178,11 @@ impl Report {
         };
         let matter = match &entry.work {
             Work::Write { shape, field, value } => {
-                lost(shape, vec![(field.name().into(), value.clone())], Vec::new())
+                // Its user has put the shape there, and knows nothing of where it is wanted.
+                let attribute = layout.shape_by(shape.handle).and_then(|it| it.attribute(field.name()));
+                let name =
+                    attribute.and_then(loft_authoring::anchor_of).map_or(field, |it| it.field()).name();
+                lost(shape, vec![(name.into(), value.clone())], Vec::new())
             }
             Work::Tie { shape, piece } => lost(shape, Vec::new(), vec![text(piece)]),
             Work::Rejected { rejection, piece } => {

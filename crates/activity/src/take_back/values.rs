@@ -92,6 +92,8 @@ fn course(
             Course::To(Value::Number(live.saturating_sub(distance)), placed.or(unsettled))
         }
         _ if value == aim.to || value == aim.from && placer.is_none() => Course::To(aim.to.clone(), None),
+        // It goes wherever the shape's own aim needs it.
+        _ if attribute_of(shape, &aim.field).is_some_and(loft_authoring::is_wanted) => Course::Follows,
         _ => match placer {
             Some(user) => Course::Kept(format!("has since been set by {user}")),
             None if attribute_of(shape, &aim.field).is_some_and(|it| !it.is_source()) => Course::Follows,

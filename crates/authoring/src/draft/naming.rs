@@ -6,6 +6,7 @@ use loft_solver::Attr;
 use rustc_hash::FxHashSet;
 
 use super::Draft;
+use super::standing::{Standing, all_standing, stands};
 
 /// A batch is solved before each write and definition, to see what that may displace, until it has changed this many
 /// attributes. It is then cheaper to note every source in the layout.
@@ -20,6 +21,7 @@ pub(super) struct Exposed {
     fallen: Vec<Id>,
     /// The indices and attributes of its own writes since the last op that could have changed a handle.
     pub own: Vec<(u32, Attr)>,
+    standing: Vec<Standing>,
     visited: FxHashSet<Attr>,
     has_waiting: bool,
     has_all: bool,
@@ -28,11 +30,15 @@ pub(super) struct Exposed {
 /// The write that makes an attribute a source, unless it is one of its shape's first values: whoever can name a shape has seen those.
 #[inline]
 pub(super) fn nameable(layout: &Layout, attr: Attr) -> Option<Priority> {
-    let raw = layout.raw();
-    let shape = raw.solver().owner(attr);
-    raw.write_in_force(attr).filter(|&write| {
-        write.with_part(0) != raw.shape_id(shape).with_part(0) || follows_origin(layout, shape, write)
-    })
+    nameable_write(layout, attr, layout.raw().write_in_force(attr)?)
+}
+
+/// The same for any write of it.
+#[inline]
+pub(super) fn nameable_write(layout: &Layout, attr: Attr, write: Priority) -> Option<Priority> {
+    let (raw, shape) = (layout.raw(), layout.raw().solver().owner(attr));
+    (write.with_part(0) != raw.shape_id(shape).with_part(0) || follows_origin(layout, shape, write))
+        .then_some(write)
 }
 
 /// Whether a write came after its shape had been given an origin, as a restored value does.
@@ -43,6 +49,11 @@ fn follows_origin(layout: &Layout, shape: u32, write: Priority) -> bool {
 }
 
 impl Exposed {
+    /// For an edit of a solved layout.
+    pub fn in_layout(layout: &Layout) -> Self {
+        Self { standing: all_standing(layout), ..Self::default() }
+    }
+
     pub fn note_own(&mut self, op: usize, attr: Attr) {
         self.own.push((op as u32, attr));
     }
@@ -109,7 +120,7 @@ impl Draft<'_> {
         self.exposed.fallen.extend(checks.filter(|&check| !layout.is_hidden(check)));
     }
 
-    /// Names what has given way in its author's sight, and its own writes that are no sources.
+    /// Names what has given way in its author's sight, and its own writes that are no sources and do not [stand](super::standing).
     ///
     /// A write that its writer has replaced needs no name, so a later step of a drag has few or none.
     pub(super) fn name_displaced(&mut self) -> Result<(), Refusal> {
@@ -120,7 +131,7 @@ impl Draft<'_> {
             attr.is_none_or(|attr| {
                 let latest = raw.attribute_view(attr).written();
                 let is_replaced = latest != write && latest.writer() == write.writer();
-                !is_replaced && raw.write_in_force(attr) != Some(write)
+                !is_replaced && raw.write_in_force(attr) != Some(write) && !stands(layout, write, attr)
             })
         };
         let find = |shape: Id, field: &Field| {
@@ -143,7 +154,13 @@ impl Draft<'_> {
             .solver()
             .fetching(&exposed.writes, |it| it.3.is_cell().then_some(it.3))
             .filter(|(write, shape, field, _)| has_fallen(*write, find(*shape, field)));
-        let named = others.map(|it| it.0).chain(exposed.fallen.iter().copied()).chain(own);
+        let ended =
+            exposed.standing.iter().filter(|(write, shape, field)| has_fallen(*write, find(*shape, field)));
+        let named = others
+            .map(|it| it.0)
+            .chain(ended.map(|it| it.0))
+            .chain(exposed.fallen.iter().copied())
+            .chain(own);
         ops_naming(edit, named.filter(is_seen).collect()).into_iter().try_for_each(|op| self.push(op))
     }
 }

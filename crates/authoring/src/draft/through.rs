@@ -5,6 +5,7 @@ use loft_solver::{Attr, in_range};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Draft;
+use super::standing::witness_of;
 use super::writes::Write;
 use crate::relations::levers::{Lever, Levers};
 
@@ -64,6 +65,11 @@ impl Draft<'_> {
             if reached.abs_diff(aim) > ROUNDING || reached != aim && reached == before[&attr] {
                 self.held.push((raw.attr_name(attr), Value::Number(aim)));
             }
+        }
+        let witnesses = Vec::from_iter(aims.iter().filter_map(|it| witness_of(self.layout, it.0)));
+        for attr in witnesses.into_iter().filter(|&it| passing.insert(it)).collect::<Vec<_>>() {
+            let (shape, field) = raw.place(attr);
+            writes.push(Write { shape, attr: Some(attr), field: field.clone(), value: Value::Error });
         }
         for write in writes.iter_mut().filter(|it| it.attr.is_some_and(|attr| passing.contains(&attr))) {
             let reached = write.attr.map(|attr| solver.value(attr)).filter(|&it| in_range(it));

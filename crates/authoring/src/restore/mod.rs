@@ -13,6 +13,7 @@ use loft_layout::{
 use loft_piping::ShapePiping;
 
 pub use self::refit::{Fit, Refitter, free_id, numbered_id};
+use crate::Levers;
 use crate::draft::{Authoring, refused_ties};
 
 /// What can be made now of some pieces.
@@ -247,15 +248,17 @@ fn add_values(
     let (mut wanted, mut is_astray) =
         (Vec::new(), back.requests.iter().any(|it| matches!(it, Request::Create { .. })));
     _ = layout.foresee(writer, &Request::Batch(back.requests.clone()), &mut |after| {
+        let mut levers = Levers::new(after);
         for (name, value, entry) in &values {
             let shows = shows(after, name, value);
-            if !shows && let Some(locked) = after.attribute(name).filter(|it| it.is_locked()) {
+            let locked = after.attribute(name).filter(|&it| it.is_locked() && !levers.goes_through(it));
+            if !shows && let Some(locked) = locked {
                 let holder = locked.held_by().map_or("a constraint".into(), |it| it.sign().to_string());
                 back.left_out.push(format!("{name} is held by {holder}"));
                 continue;
             }
             aims.push((name.clone(), value, *entry));
-            if !after.attribute(name).is_some_and(|it| it.is_locked()) {
+            if locked.is_none() {
                 is_astray |= !shows;
                 wanted.push((name.clone(), value.clone()));
             }
@@ -263,11 +266,22 @@ fn add_values(
     });
     back.requests.extend((is_astray && !wanted.is_empty()).then_some(Request::Set { values: wanted }));
     _ = layout.foresee(writer, &Request::Batch(back.requests.clone()), &mut |after| {
-        let missed = aims.extract_if(.., |(name, value, _)| !shows(after, name, value));
-        back.left_out
-            .extend(missed.map(|(name, ..)| format!("{name} is now tied to another of these values")));
+        let missed = aims
+            .extract_if(.., |(name, value, _)| !shows(after, name, value) && !is_rounded(after, name, value));
+        back.left_out.extend(missed.map(|(name, ..)| {
+            match after.attribute(&name).is_some_and(|it| it.is_locked()) {
+                true => format!("{name} is kept from there by a bound or a relation"),
+                false => format!("{name} is now tied to another of these values"),
+            }
+        }));
     });
     aims.into_iter().filter_map(|(.., entry)| entry).collect()
+}
+
+/// Whether a write that has gone through has come as near as its lever's whole micrometres let it.
+fn is_rounded(layout: &Layout, name: &str, value: &Value) -> bool {
+    let shown = layout.attribute(name).filter(|it| it.is_locked()).map(|it| it.value());
+    matches!((shown, value), (Some(Value::Number(shown)), Value::Number(aim)) if shown.abs_diff(*aim) <= 50)
 }
 
 /// An attribute that has been taken away is still there while an equation names it.

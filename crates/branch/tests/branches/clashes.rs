@@ -463,3 +463,18 @@ fn a_clash_across_a_change_of_type_is_one_question_with_the_values_that_show() {
         [r#"C.steel has since been changed from 316 to "316L", and would become "304L""#]
     );
 }
+
+#[test]
+fn a_move_through_a_relation_is_asked_about_once_its_row_has_changed() {
+    let mut desk = Desk::on(Layout::new());
+    desk.colleague(
+        r#"{"op":"create","shape":"A","kind":"box"}
+        {"op":"create","shape":"B","kind":"box","x":100}
+        {"op":"create","shape":"C","kind":"box","x":200}
+        {"op":"define","constraint":"p","eq":"C.x = 2 * B.x - A.x","adjust":["C.x"],"restate":true}"#,
+    );
+    desk.step(r#"{"op":"set","values":{"C.x":260}}"#);
+    assert_eq!(desk.questions(), [""; 0]);
+    desk.colleague(r#"{"op":"set","values":{"B.x":110}}"#);
+    assert_eq!(desk.questions(), ["C.x would be 280, and not 260"]);
+}

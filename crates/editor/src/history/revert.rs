@@ -13,7 +13,7 @@
 
 use std::cell::RefCell;
 
-use loft_authoring::{Fit, Refitter, keeper_of};
+use loft_authoring::{Fit, Refitter, formula_over, keeper_of};
 use loft_layout::{
     Attr, AttributeView, Handle, Id, Layout, Overheard, Piece, Request, ShapeView, Value, Writer, WrittenBy,
     attribute_name, shown_values, takes_back,
@@ -347,6 +347,10 @@ impl<'a> Planner<'a> {
 
     fn restore_values(&mut self) {
         for (place, change) in self.step.values.iter().filter(|(_, change)| change.before != change.after) {
+            // The step has where a bounded shape was wanted too, and it follows that.
+            if !change.was_source && self.case.attribute(place).and_then(formula_over).is_some() {
+                continue;
+            }
             let is_gone = change.after.is_none() && self.case.shape(place.shape).is_none();
             let was_kept_out =
                 self.step.rejected && self.case.shape(place.shape).is_some_and(|it| it.is_frozen());

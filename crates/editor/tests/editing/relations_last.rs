@@ -283,3 +283,174 @@ fn a_frozen_shape_keeps_its_bounds_and_gets_their_formula_back_after_the_thaw() 
     yard.at(ANA).drag(&["A"], [1000.0, 0.0]);
     assert_eq!(yard.settled(["B.x"]), [1150.0]);
 }
+
+/// Four boxes at an equal pitch of 300, of which the last two are computed.
+fn row() -> Yard {
+    let mut yard = Yard::opening(Desk::boxes(&[(0, 0), (300, 0), (600, 0), (900, 0)], &[]).host.layout);
+    yard.at(ANA).edit(relate("p3", "C.x - B.x = B.x - A.x"));
+    yard.at(ANA).edit(relate("p4", "D.x - C.x = C.x - B.x"));
+    yard.settled([]);
+    yard
+}
+
+#[test]
+fn a_move_through_a_relation_that_is_lost_is_told_and_comes_back() {
+    for order in [[ANA, BEN], [BEN, ANA]] {
+        let mut yard = row();
+        for who in order {
+            yard.at(who).drag(&[if who == ANA { "D" } else { "B" }], [100.0, 0.0]);
+        }
+        assert_ne!(yard.settled(["D.x"]), [1000.0]);
+        assert_eq!(yard.told(), [[ANA, BEN]]);
+        let losses = Vec::from_iter(yard.open.values().cloned());
+        assert_eq!(yard.at(ANA).bring_back(&losses), [""; 0]);
+        assert_eq!((yard.settled(["D.x"]), yard.told()), ([1000.0], Vec::new()));
+    }
+}
+
+#[test]
+fn one_that_is_knowingly_replaced_is_not() {
+    for seed in seeds(100) {
+        let (random, mut yard) = (&mut ChaCha8Rng::seed_from_u64(seed), row());
+        for _ in 0..12 {
+            let (who, deeds) = (
+                random.random_range(0..3),
+                [Deed::Move, Deed::Move, Deed::Move, Deed::Undo, Deed::Relate, Deed::Remove],
+            );
+            act(yard.at(who), *deeds.choose(random).unwrap(), random);
+            yard.settled([]);
+            assert!(yard.open.is_empty(), "seed {seed}: {:?}", yard.open);
+        }
+    }
+}
+
+#[test]
+fn a_move_that_fell_to_a_slack_bound_comes_back() {
+    let mut yard = yard();
+    yard.at(ANA).edit(relate("aft", "B.x >= A.right + 50"));
+    yard.at(BEN).drag(&["B"], [100.0, 0.0]);
+    assert_eq!(yard.settled(["B.x"]), [300.0]);
+    let losses = Vec::from_iter(yard.open.values().cloned());
+    assert_eq!(yard.at(BEN).bring_back(&losses), [""; 0]);
+    assert_eq!(yard.settled(["B.x"]), [400.0]);
+}
+
+#[test]
+#[should_panic(expected = "[0.0, 1850.0, 3700.0]")]
+fn two_undos_leave_equal_legs_as_they_were() {
+    let lines = [
+        r#"{"shape":"A","kind":"pipe","x2":2000}"#,
+        r#"{"shape":"C","kind":"pipe","x1":2000,"y1":500,"x2":4000,"y2":500}"#,
+        r#"{"constraint":"joint","eq":"C.x1 = A.x2"}"#,
+        r#"{"constraint":"legs","eq":"C.length = A.length","restate":true}"#,
+    ];
+    let mut yard = Yard::opening(Desk::new(&lines).host.layout);
+    for (who, shape, field, typed) in [(ANA, "A", "x1", "300"), (BEN, "C", "x2", "4200")] {
+        assert!(yard.at(who).set(shape, field, typed));
+        yard.settled([]);
+    }
+    for who in [ANA, BEN] {
+        assert_eq!(yard.at(who).run("undo"), json!(null));
+        yard.settled([]);
+    }
+    assert_eq!(yard.settled(["A.x1", "A.x2", "C.x2"]), [0.0, 2000.0, 4000.0]);
+}
+
+#[test]
+fn two_undos_leave_a_pushed_shape_as_it_was() {
+    let mut yard = yard();
+    yard.at(ANA).edit(relate("aft", "B.x >= A.right + 50"));
+    for (who, shape, dx) in [(ANA, "A", 400.0), (BEN, "B", 100.0)] {
+        yard.settled([]);
+        yard.at(who).drag(&[shape], [dx, 0.0]);
+    }
+    for who in [ANA, BEN] {
+        yard.settled([]);
+        assert_eq!(yard.at(who).run("undo"), json!(null));
+    }
+    assert_eq!(yard.settled(["A.x", "B.x"]), [0.0, 300.0]);
+}
+
+#[test]
+fn a_length_can_be_changed_after_a_turn_and_a_pipe_with_a_least_length_mirrored() {
+    for (eq, turn) in [
+        ("P.length = 300", "clockwise"),
+        ("P.length = 300", "mirror-down"),
+        ("P.length >= 300", "mirror-down"),
+    ] {
+        let mut desk = Desk::new(&[r#"{"shape":"P","kind":"pipe","x2":300}"#]);
+        desk.edit(relate("c", eq));
+        desk.select(&["P"]);
+        desk.call("turn", json!({"turn": turn}));
+        assert_eq!((desk.problem(), desk.editor.steps_to_undo()), (json!(null), 1));
+        assert_eq!(desk.host.layout.check("c").unwrap().wording(), eq);
+        assert_eq!(desk.call("restate", json!({"check": "c", "typed": "350"})), true);
+        let [x1, x2, y1, y2] = desk.mm(["P.x1", "P.x2", "P.y1", "P.y2"]);
+        assert_eq!((x2 - x1).hypot(y2 - y1), 350.0);
+    }
+}
+
+/// The labels and places of some copies of all the shapes, and what is said of them.
+fn repeated(desk: &mut Desk, shapes: &[&str], copies: u32) -> (Vec<(String, f64)>, Vec<String>) {
+    let request = json!({"shapes": shapes, "copies": copies, "dx": 2000}).to_string();
+    let repeat = loft_editor::Repeat::read(&mut loft_formats::Object::parse(&request).unwrap()).unwrap();
+    let done = repeat.work_out(&desk.host.layout, 5).unwrap();
+    loft_editor::Host::edit(&mut desk.host, &done.request).unwrap();
+    let copy = |id: &String| (desk.text(&format!("{id}.label")), desk.mm([&format!("{id}.x")])[0]);
+    (done.copies.iter().flat_map(|it| it.values()).map(copy).collect(), done.left_out)
+}
+
+#[test]
+fn a_repeat_counts_on_a_tag_wherever_it_shows_and_no_steel_or_rating() {
+    for [tag, label, next] in [
+        ["", "SS316", "SS316"],
+        ["", "CL150", "CL150"],
+        ["", "Н-101", "Н-102"],
+        ["P-101", "P-101 Feed pump (P-101), not P-1010", "P-102 Feed pump (P-102), not P-1010"],
+    ] {
+        let mut desk =
+            Desk::new(&[&json!({"shape": "U", "kind": "pump", "tag": tag, "label": label}).to_string()]);
+        assert_eq!(repeated(&mut desk, &["U"], 1).0[0].0, next);
+    }
+}
+
+#[test]
+fn a_repeat_keeps_to_the_frames_and_says_what_is_off_its_pitch() {
+    let mut desk = Desk::boxes(&[(1250, 0), (0, 500)], &["B.x := round(A.x, 600)"]);
+    assert_eq!(repeated(&mut desk, &["A", "B"], 1).0[1].1, 3000.0);
+    let mut desk = Desk::boxes(&[(0, 0), (5000, 0)], &["A.right <= B.x - 600"]);
+    assert_eq!(repeated(&mut desk, &["A"], 4).1, ["A bound or a rule keeps 2 new shapes off the pitch."]);
+}
+
+/// Its replacement has another identity, so the removal names what has gone.
+#[test]
+#[should_panic(expected = "is back")]
+fn making_room_does_not_bring_back_an_ordinary_constraint() {
+    let mut yard = Yard::new(&["C.x - B.x = B.x - A.x"]);
+    yard.at(ANA).edit(relate("pitch", "B.x = A.x + 300"));
+    yard.at(BEN).edit(remove("c1"));
+    yard.settled([]);
+    yard.sweep();
+    assert!(!standing(&yard.live).contains("c1"), "it is back");
+}
+
+#[test]
+#[should_panic(expected = "is back")]
+fn a_turn_does_not_bring_back_a_relation() {
+    let mut yard = yard();
+    yard.at(ANA).edit(relate("row", "C.x - B.x = B.x - A.x"));
+    yard.settled([]);
+    yard.at(ANA).select(&["A", "B", "C"]);
+    yard.at(ANA).call("turn", json!({"turn": "clockwise"}));
+    yard.send(&[ANA]);
+    yard.at(BEN).edit(remove("row"));
+    yard.settled([]);
+    yard.sweep();
+    assert!(!standing(&yard.live).contains("row"), "it is back");
+}
+
+#[test]
+#[should_panic(expected = "[14140.0]")]
+fn a_root_is_not_rounded_before_it_is_used() {
+    assert_eq!(Desk::boxes(&[(0, 0)], &["A.x := 10000 * sqrt(2)"]).mm(["A.x"]), [14142.136]);
+}

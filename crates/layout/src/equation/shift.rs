@@ -67,6 +67,21 @@ fn growth(expr: &Expr, by: &[i64]) -> Option<Fraction> {
     }
 }
 
+/// Has each `round` stand for what it rounds. Its steps are the ship's, such as frames, and do not move with a copy.
+fn unrounded(expr: Expr) -> Expr {
+    let all = |items: Vec<Expr>| items.into_iter().map(unrounded).collect();
+    match expr {
+        Expr::Call(Function::Round, mut items) => unrounded(items.swap_remove(0)),
+        Expr::Call(function, items) => Expr::Call(function, all(items)),
+        Expr::Sum(items) => Expr::Sum(all(items)),
+        Expr::Negate(inner) => Expr::Negate(unrounded(*inner).into()),
+        Expr::Product(factors) => {
+            Expr::Product(factors.into_iter().map(|(divides, it)| (divides, unrounded(it))).collect())
+        }
+        Expr::Number(_) | Expr::Text(_) | Expr::Attribute(_) | Expr::Join(_) => expr,
+    }
+}
+
 /// Whether an equation can be read, and says the same wherever its shapes are, as long as they move together.
 pub(super) fn is_relative(text: &str, tokens: &[Token]) -> bool {
     fn quotes_a_place(expr: &Expr, by: &[i64]) -> bool {
@@ -141,7 +156,8 @@ pub fn shift_equation(text: &str, by: [i64; 2], further: impl Fn(&str, &str) -> 
     let equation = parse(text, &tokens, resolve).ok()?;
     let is_one_way = equation.sign == Sign::OneWay;
     let is_text = matches!(&equation.left, Expr::Attribute((_, field)) if field.is_text());
-    let (left, right) = (growth(&equation.left, &distances), growth(&equation.right, &distances));
+    let (left, right) =
+        (growth(&unrounded(equation.left), &distances), growth(&unrounded(equation.right), &distances));
     match left.zip(right).and_then(|(left, right)| micrometres(left.plus(right.negated())?)) {
         _ if is_text => return Some(text.into()),
         Some(0) => return Some(text.into()),

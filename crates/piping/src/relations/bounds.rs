@@ -31,6 +31,17 @@ pub fn wanted_by<'a>(constraint: &ConstraintView<'a>) -> Option<AttributeView<'a
     (is_its && wanted.shape().slot() == anchor.shape().slot()).then_some(wanted)
 }
 
+/// The anchor, if an attribute is one that such a formula reads as that.
+pub fn anchor_of(wanted: AttributeView<'_>) -> Option<AttributeView<'_>> {
+    let anchor = wanted.shape().attribute(wanted.field().name().strip_prefix(WANTED)?)?;
+    formula_at(anchor.shape().layout(), anchor.attr()).map(|_| anchor)
+}
+
+/// Whether it is. Nobody types such an attribute: it follows from where its anchor is put.
+pub fn is_wanted(attribute: AttributeView) -> bool {
+    anchor_of(attribute).is_some()
+}
+
 /// A body, and what bounds it.
 pub struct Bounded<'a> {
     /// Its attributes.

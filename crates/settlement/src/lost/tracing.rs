@@ -95,7 +95,9 @@ impl<'a> Tracer<'a> {
             Stop::Deleted(place) => self.severed.get(place)?,
             Stop::Here(attr) => {
                 if let Some(con) = solver.constraints_at(attr).find(|&con| self.flow.output(con) == attr) {
-                    let inputs = solver.terms(con).take(solver.adjustable(con)).filter(|&it| it != attr);
+                    // A write goes through a relation to what that only reads.
+                    let count = raw.relation_key(con).map_or(solver.adjustable(con), |_| usize::MAX);
+                    let inputs = solver.terms(con).take(count).filter(|&it| it != attr);
                     let inputs = inputs.map(Stop::Here).collect();
                     return Some(Link { constraint: solver.priority(con), inputs, ended: None });
                 }
