@@ -89,13 +89,15 @@ impl Errands<'_> {
     }
 
     /// Whether a refusal names problems that were not accepted, none of them on the test's shapes. A load may well cause
-    /// some, and they are accepted from then on.
+    /// some, and they are accepted from then on. So is a `belated` one anywhere, since the test's own laptops come back late.
     fn accept_problems_of_others(&self, refusal: &Value, accepted: &Value) -> bool {
         let accepted = accepted.as_array().map_or(&[][..], Vec::as_slice);
         let names = refusal["problems"].as_array().into_iter().flatten().filter_map(|it| it["name"].as_str());
+        let mut firm =
+            refusal["problems"].as_array().into_iter().flatten().filter(|it| it["kind"] != "belated");
         let is_others = refusal["reason"] == "problems"
             && names.clone().any(|name| accepted.iter().all(|it| it != name))
-            && !refusal.to_string().contains(&self.stage.names.prefix);
+            && !firm.any(|it| it.to_string().contains(&self.stage.names.prefix));
         self.accepted.lock().unwrap().extend(names.filter(|_| is_others).map(String::from));
         is_others
     }

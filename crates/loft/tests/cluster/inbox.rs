@@ -151,8 +151,8 @@ fn lost_work_and_rejections_come_through_a_backup_and_can_be_restored_there() {
     assert_eq!(ann.entries().len(), 0);
 }
 
-#[test]
-fn late_work_brings_its_shape_back_from_the_history_once_the_record_has_dropped_that() {
+/// Ann has labelled V, long after Bob deleted it.
+fn late_for_a_dropped_shape() -> (Cluster, User) {
     let cluster = Cluster::start(&["--sites", "1", "--servers", "1", "--disk-budget-mb", "32"]);
     let [ann, bob] = ["ann", "bob"].map(|name| User::add(&cluster, name, "editor", "a-1"));
     bob.api.edit(boxes(["V".into()]));
@@ -171,6 +171,20 @@ fn late_work_brings_its_shape_back_from_the_history_once_the_record_has_dropped_
         bob.entries();
     }
     ann.api.post("edits?timeout_ms=60000", &late);
+    (cluster, ann)
+}
+
+#[test]
+#[should_panic(expected = "a copy reads only the record")]
+fn a_copys_inbox_names_a_shape_that_the_record_has_dropped() {
+    let (_cluster, ann) = late_for_a_dropped_shape();
+    let inbox = crate::harness::Copy::open(&ann.file, "a").sync().ask(json!({"op": "inbox"}), "inbox");
+    assert_eq!(inbox["entries"][0]["shape"].as_str().unwrap(), "V", "a copy reads only the record");
+}
+
+#[test]
+fn late_work_brings_its_shape_back_from_the_history_once_the_record_has_dropped_that() {
+    let (cluster, ann) = late_for_a_dropped_shape();
     let mut entries = Vec::new();
     crate::harness::eventually("the entry names its shape", || {
         entries = ann.entries();
