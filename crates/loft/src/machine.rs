@@ -40,7 +40,7 @@ enum Command {
 
 #[derive(clap::Args)]
 struct Join {
-    /// Its site, and where others reach it, such as yard=10.0.1.4:7400 [default: as in the cluster file]
+    /// Its site, and where others reach it, such as yard=10.0.1.4:7400 [default: as in the cluster file, or else as it last was]
     #[arg(value_name = "SITE=HOST:PORT", value_parser = parse_server)]
     place: Option<(String, String)>,
     /// The machine's name, which is also its certificate's
@@ -120,9 +120,11 @@ fn join(
     path: &Path,
     Join { place, name, rack, dir, service }: Join,
 ) -> Result<ExitCode> {
-    let listed = cluster.known_machines().into_iter().find(|machine| machine.name == name);
-    let (site, address) = (place.or(listed.map(|it| (it.site, it.address))))
-        .with_context(|| format!("the cluster file has no machine {name}, so give its SITE=HOST:PORT"))?;
+    let (site, address) = match place {
+        Some(place) => place,
+        None => loft_machine::place_of(&cluster, &name, &dir)?
+            .with_context(|| format!("the cluster file has no machine {name}, so give its SITE=HOST:PORT"))?,
+    };
     service.bind_fate();
     let machine = service.machine(cluster, path, loft_roster::Node { name, site, address }, dir);
     let joining = Joining { machine, rack, listen: service.listen, create: service.new, is_leaving: false };

@@ -110,9 +110,9 @@ async fn examine<T>(
     };
     cluster = cluster.without_missing();
     let mut answers = ask(&cluster).await?;
-    if answers.iter().flatten().any(|status| status.roster > cluster.version()) {
+    if let Some(roster) = StatusClient::new(&cluster)?.newer_roster(&answers).await? {
         eprintln!("loft: the nodes have changed; `loft cluster wait` brings the cluster file up to date");
-        cluster = cluster.following(&StatusClient::new(&cluster)?.roster().await?).without_missing();
+        cluster = cluster.following(&roster).without_missing();
         answers = ask(&cluster).await?;
     }
     let depth = match Claims::read(&cluster.secret) {

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 use std::io::ErrorKind;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, MutexGuard};
 use std::time::Duration;
 
@@ -13,6 +13,7 @@ use axum::extract::{Query, Request, State};
 use axum::http::request::Parts;
 use futures_util::future::join_all;
 use loft_api::Problem;
+use loft_cluster::ClusterFile;
 use loft_directory::{Mirror, Taken, Update};
 use loft_link::first_answer;
 use loft_link::reqwest::Method;
@@ -24,7 +25,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::door::caller_of;
 use crate::view::View;
-use crate::{Machine, MachineOptions, keeper};
+use crate::{Machine, keeper};
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// Nobody waits longer than this for a directory that may be out of reach.
@@ -39,8 +40,8 @@ struct Stored {
 }
 
 /// No layout's folder has this name, since no layout's name has a dot.
-pub fn path(options: &MachineOptions) -> PathBuf {
-    loft_node::hosting::layouts_in(&options.dir).join("directory.json")
+pub fn path(dir: &Path) -> PathBuf {
+    loft_node::hosting::layouts_in(dir).join("directory.json")
 }
 
 fn checksum(cluster: &str, mirror: &Mirror) -> String {
@@ -48,8 +49,8 @@ fn checksum(cluster: &str, mirror: &Mirror) -> String {
 }
 
 /// A mirror that is missing or damaged is empty, and is fetched again.
-pub fn read_stored(options: &MachineOptions) -> Result<Mirror> {
-    let path = path(options);
+pub fn read_stored(cluster: &ClusterFile, dir: &Path) -> Result<Mirror> {
+    let path = path(dir);
     let stored = match std::fs::read(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Mirror::default()),
         text => text.ok().and_then(|text| serde_json::from_slice::<Stored>(&text).ok()),
@@ -58,11 +59,7 @@ pub fn read_stored(options: &MachineOptions) -> Result<Mirror> {
         tracing::warn!("{} is unreadable, so other layouts wait until the directory answers", path.display());
         return Ok(Mirror::default());
     };
-    ensure!(
-        stored.cluster == options.cluster.cluster,
-        "{} is another cluster's folder",
-        options.dir.display()
-    );
+    ensure!(stored.cluster == cluster.cluster, "{} is another cluster's folder", dir.display());
     Ok(stored.mirror)
 }
 
@@ -204,7 +201,7 @@ impl Machine {
         let mut stored_edition = self.stored_edition.clone().lock_owned().await;
         let edition = self.view().terms_edition;
         let (cluster, mirror) = (self.options.cluster.cluster.clone(), self.mirror().clone());
-        let path = path(&self.options);
+        let path = path(&self.options.dir);
         keeper::on_disk(move || {
             let folder = path.parent().expect("it is in a folder");
             keeper::make_folder(folder)?;

@@ -49,7 +49,7 @@ use loft_link::{Child, Connector, Shortcuts};
 use tokio::sync::{Notify, watch};
 
 pub use self::keeper::create_first_folder;
-pub use self::service::{Joining, run_machine, run_node};
+pub use self::service::{Joining, place_of, run_machine, run_node};
 use self::view::View;
 use loft_node::hosting::Resident;
 use loft_sockets::tls::Certificates;
@@ -107,7 +107,8 @@ impl Machine {
     /// Starts its tasks, and gives the routes of its port.
     pub fn start(options: MachineOptions, resident: Option<Resident>) -> Result<(Arc<Self>, Router)> {
         let notebook = loft_node::hosting::Notebook::of(&options.dir);
-        let (mirror, gate) = (following::read_stored(&options)?, Gate::new(&options.cluster));
+        let (mirror, gate) =
+            (following::read_stored(&options.cluster, &options.dir)?, Gate::new(&options.cluster));
         gate.certainty().doubt();
         let view = View::new(&options.cluster, &mirror, None, false, &gate)?;
         let machine = Arc::new(Self {

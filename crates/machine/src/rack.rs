@@ -23,7 +23,7 @@ impl GivenRack {
         // No layout's folder has this name, since no layout's name has a dot.
         let path = loft_node::hosting::layouts_in(&options.dir).join("rack.txt");
         let before = match std::fs::read_to_string(&path) {
-            Err(_) if following::path(options).exists() => Before::Unknown,
+            Err(_) if following::path(&options.dir).exists() => Before::Unknown,
             text => Before::Noted(text.unwrap_or_default()),
         };
         Self { now, before, path }

@@ -1,20 +1,24 @@
 //! A machine as a process: by itself, or around a server of the first layout.
 
 use std::net::SocketAddr;
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use loft_cluster::{Node, Role};
+use loft_cluster::{ClusterFile, Node, Role};
 use loft_directory::Change;
 use loft_link::reqwest::Method;
 use loft_node::hosting::{LAST_WORDS, Resident, is_really_new};
 use loft_node::{Ending, Options, check_cluster, check_name, create_folder};
+use loft_roster::{machine_of, seated_at};
 use loft_sockets::in_use::once_released;
 use loft_sockets::listening::{bind, block_on, loopback_for, max_connections};
 use loft_store::Folder;
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::following::read_stored;
 use crate::rack::GivenRack;
+use crate::view::directory_in;
 use crate::{Machine, MachineOptions, keeper};
 
 const JOIN_TIMEOUT: Duration = Duration::from_secs(30);
@@ -63,6 +67,20 @@ pub fn run_node(options: Options) -> Result<Ending> {
         }
         Ok(ending)
     })
+}
+
+/// A machine's site and address. The cluster file's nodes may no longer have it, once the first layout has moved. It is then
+/// where its own mirror has it, or on an empty folder where it last had a server of that layout.
+pub fn place_of(cluster: &ClusterFile, name: &str, dir: &Path) -> Result<Option<(String, String)>> {
+    if let Some(listed) = cluster.known_machines().into_iter().find(|it| it.name == name) {
+        return Ok(Some((listed.site, listed.address)));
+    }
+    let joined = directory_in(cluster, &read_stored(cluster, dir)?)?.machines.remove(name);
+    let roster = cluster.roster();
+    let former =
+        (0..roster.seats.len()).map(|seat| roster.node(seat)).filter(|it| machine_of(&it.name) == name);
+    let former = former.max_by_key(|it| seated_at(&it.name));
+    Ok(joined.map(|it| (it.site, it.address)).or(former.map(|it| (it.site, it.address))))
 }
 
 /// Runs a machine until it is told to end, or until the cluster refuses it.

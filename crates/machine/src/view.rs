@@ -33,6 +33,12 @@ pub struct Terms {
     pub layouts: BTreeMap<String, Guarded>,
 }
 
+pub fn directory_in(cluster: &ClusterFile, mirror: &Mirror) -> Result<Directory> {
+    let roster = mirror.entries.get(FIRST_ROSTER).map(|it| serde_json::from_str(it)).transpose()?;
+    let roster = roster.map_or_else(|| cluster.roster(), |it| cluster.following(&it).roster());
+    Ok(Directory::read(&cluster.layout, cluster.readdressed(roster), mirror.iter())?)
+}
+
 impl View {
     /// Also teaches the gate.
     pub fn new(
@@ -42,9 +48,7 @@ impl View {
         is_briefed: bool,
         gate: &Gate,
     ) -> Result<Self> {
-        let roster = mirror.entries.get(FIRST_ROSTER).map(|it| serde_json::from_str(it)).transpose()?;
-        let roster = roster.map_or_else(|| cluster.roster(), |it| cluster.following(&it).roster());
-        let directory = Directory::read(&cluster.layout, cluster.readdressed(roster), mirror.iter())?;
+        let directory = directory_in(cluster, mirror)?;
         let users = mirror.entries.iter().filter(|(key, _)| key.starts_with(loft_access::Users::PREFIX));
         let terms = Terms {
             level: mirror.entries.get(FIRST_LEVEL).and_then(|it| it.parse().ok()).map(loft_wire::Level),

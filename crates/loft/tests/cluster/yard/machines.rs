@@ -51,6 +51,34 @@ fn servers_move_off_a_drained_machine_and_back_from_a_dead_one_while_people_edit
 }
 
 #[test]
+fn a_machine_that_its_cluster_file_no_longer_has_starts_where_it_was() {
+    let mut cluster = Cluster::start(&["--sites", "1", "--machines", "4"]);
+    let (file, old) = (&cluster.path(), &cluster.dir().join("old.json"));
+    ClusterFile { machines: Vec::new(), ..cluster.file.clone() }.write(old).unwrap();
+    run(file, "machine drain a-1");
+    run(old, "cluster wait");
+    assert!(ClusterFile::read(old).unwrap().known_machines().iter().all(|it| it.name != "a-1"));
+    cluster.kill("a-1");
+    for dir in ["a-1", "empty"] {
+        let address = api(&cluster, "a-1", file, "main").address;
+        eventually("its port is free", || std::net::TcpStream::connect(&address).is_err());
+        let _machine = Process::start(&mut command(old, &format!("machine join --name a-1 --dir {dir}")));
+        eventually("it listens where it did", || std::net::TcpStream::connect(&address).is_ok());
+    }
+}
+
+#[test]
+fn status_follows_the_servers_when_a_later_one_answers_at_each_address_of_its_file() {
+    let cluster = Cluster::start(&["--sites", "1", "--servers", "1", "--machines", "2"]);
+    let (file, old) = (&cluster.path(), &cluster.dir().join("old.json"));
+    cluster.file.write(old).unwrap();
+    for words in ["drain a-1", "resume a-1", "drain a-2", "resume a-2"] {
+        run(file, &format!("machine {words}"));
+    }
+    eventually("the cluster is well", || command(old, "status").output().unwrap().status.success());
+}
+
+#[test]
 fn with_the_directory_gone_a_restarted_machine_still_admits_users_and_saves() {
     let mut cluster = Cluster::start(&["--sites", "1", "--servers", "1", "--machines", "3"]);
     let (file, ann) = (&cluster.path(), &cluster.dir().join("ann.json"));
