@@ -108,6 +108,17 @@ pub async fn create(target: Target, without: &Without, folder: &Path) -> Result<
         async move {
             let sites = servers_of(&cluster, &id).await?;
             without.sites.retain(|name| sites.iter().any(|(site, _)| site == name));
+            // Where the rest have no majority, a backup that does not wait long for any site is the most that can be had.
+            let count = |is_absent| {
+                sites
+                    .iter()
+                    .filter(|it| without.sites.contains(&it.0) == is_absent)
+                    .map(|it| it.1)
+                    .sum::<usize>()
+            };
+            if count(true) >= count(false) {
+                without.sites.clear();
+            }
             let servers = Staffing { is_usual: sites.iter().all(|it| usual.contains(it)), sites };
             let (backup, _) = super::create(target, &without, &file).await?;
             Ok((servers, backup.checksum, backup.manifest))

@@ -179,6 +179,17 @@ fn a_restored_cluster_keeps_numbers_of_servers_and_the_names_of_deleted_layouts(
 }
 
 #[test]
+fn a_backup_without_a_site_has_the_layouts_that_have_no_majority_without_it() {
+    let mut cluster = Cluster::start(&["--servers", "1", "--machines", "1"]);
+    let file = &cluster.path();
+    run(file, "layout create hull --sites a,c");
+    copy(file, "hull", "a").save_box("A", 1);
+    cluster.kill("c-1");
+    assert_ends(command(file, "backup create --all F --without c"), 3, "backed up 2 layouts");
+    assert_ends(verify(&cluster.dir().join("F")), 3, "hull: WARNING   a site was out of reach");
+}
+
+#[test]
 fn a_second_restore_undoes_nothing_and_claims_nothing() {
     let old = Cluster::start(&ONE);
     for words in ["create hull", "rename hull hull-12", "archive hull", "rename main yard", "archive main"] {
