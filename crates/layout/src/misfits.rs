@@ -1,9 +1,16 @@
-//! Constraints that count as accepted and do not fit. Only a fork leaves any, where a rebase was ordered before it was
+//! Constraints that count as accepted and do not fit. A settled layout has them for a while, if a removal that made room is yet to be settled.
+//! Otherwise only a fork leaves any, where a rebase was ordered before it was
 //! mended, or a claim on an identity came after its rival had left the annals. The arbiter then rejects them, though their edits are judged already.
 
 use crate::{Layout, Rejection, Verdict, Verdicts, WrittenBy};
 
 impl Layout {
+    /// Whether an accepted constraint is not enforced, or an accepted freeze would not be accepted here. Solve first.
+    pub fn has_misfit(&self) -> bool {
+        self.waiting.keys().any(|&con| !self.is_unjudged(self.solver.priority(con)))
+            || self.has_unsound_freeze()
+    }
+
     /// Adds their rejections to `verdicts`, but for those in flight. The layout must have every side of every fork.
     pub fn reject_misfits(&self, in_flight: &[&Verdicts], verdicts: &mut Verdicts) {
         let is_due = |it: &Rejection| in_flight.iter().all(|v| v.rejection(it.id).is_none());

@@ -110,6 +110,8 @@ pub enum Notice {
     Overdue(u64),
     /// For a `Sync`, the arbiter has cut up to this time, ahead of the marks.
     Hurried(u64),
+    /// The same for a reader of a settled layout that is torn.
+    CutInFull(u64),
     /// A ruling restarted settlement from the live layout.
     Rebased,
     /// An edit may have been sent in two forms, so the live layout will be audited.
@@ -173,6 +175,7 @@ impl Notice {
                 | Notice::CopiedVolume
                 | Notice::Sought { .. }
                 | Notice::Hurried(_)
+                | Notice::CutInFull(_)
                 | Notice::Visible(_)
         )
     }
@@ -220,7 +223,9 @@ impl fmt::Display for Notice {
                 "{count} edits that were saved unseen take effect without the lost ones that they follow or name"
             ),
             Notice::Overdue(count) => write!(f, "{count} edits missed their cut"),
-            Notice::Hurried(bound_us) => write!(f, "cut up to {bound_us} without waiting for the marks"),
+            Notice::Hurried(bound_us) | Notice::CutInFull(bound_us) => {
+                write!(f, "cut up to {bound_us} without waiting for the marks")
+            }
             Notice::Rebased => write!(f, "settlement restarted from the live layout, as ordered"),
             Notice::VerdictsWait => {
                 write!(f, "verdicts wait for edits that may be one side of a fork: see `loft status`")

@@ -81,6 +81,11 @@ impl Settlement {
         self.progress.has_rows && self.is_current(cx)
     }
 
+    /// Whether somebody waits to read the settled layout, which is torn.
+    pub fn wants_full_cut(&self) -> bool {
+        self.progress.wants_full_cut
+    }
+
     /// Whether it depends on peers for a part of the past.
     pub fn lacks_past(&self, cx: &Context, shelf: &Shelf) -> bool {
         self.is_stuck

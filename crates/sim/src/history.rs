@@ -96,6 +96,8 @@ pub struct History {
     pub syncs_after_forks: Vec<(usize, Vec<String>)>,
     /// The bounds of the cuts that a `sync` asked for, ahead of the marks.
     pub hurried_us: BTreeSet<u64>,
+    /// The same for those that a release asked for, since the settled layout was torn.
+    pub full_cuts_us: BTreeSet<u64>,
     /// How many requests for a `sync` copies have sent.
     pub syncs_sent: usize,
     /// What each copy's inbox was when a `sync` ended.

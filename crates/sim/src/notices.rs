@@ -50,6 +50,7 @@ impl World<'_> {
                     ensure!(false, Check::Settlement, "nobody ordered it, and s{server} says: {notice}")
                 }
                 Notice::Hurried(bound_us) => _ = self.history.hurried_us.insert(*bound_us),
+                Notice::CutInFull(bound_us) => _ = self.history.full_cuts_us.insert(*bound_us),
                 Notice::Roster(roster) => self.saw_roster(server, roster)?,
                 Notice::Dismissed => self.saw_dismissal(server)?,
                 Notice::Recovered(Condition::Damaged) => {
@@ -190,6 +191,7 @@ fn path(notice: &Notice) -> Option<&'static str> {
         Notice::DepositsOrphaned(_) => "released an orphan",
         Notice::Overdue(_) => "reported overdue edits",
         Notice::Hurried(_) => "cut at once for a sync",
+        Notice::CutInFull(_) => "cut in full for a reader",
         Notice::VerdictsWait => "held verdicts back while in doubt",
         Notice::Doubted => "doubted an edit",
         Notice::Audited { mended: false } => "passed an audit",

@@ -7,15 +7,15 @@ use bytes::Bytes;
 use loft_layout::Layout;
 use loft_server::{Agreement, Change, Finding, Lane, Point, Register, Worker, Write};
 
-use crate::checks::{Checked, files};
+use crate::checks::{Check, Checked, ensure, files};
 use crate::dice::Topic;
 use crate::queue::MS;
 use crate::world::{Event, World, note};
 
 const AREA: &str = Register::RELEASES;
 
-/// Each point that a trailing copy has come to, with the name of its state.
-pub type Points = Receiver<(u64, String)>;
+/// Each point that a trailing copy has come to, with the name of its state, and whether that has a misfit.
+pub type Points = Receiver<(u64, String, bool)>;
 
 #[derive(Default)]
 pub struct Releases {
@@ -52,7 +52,7 @@ pub fn watch_points(workers: &mut [Worker]) -> Points {
     workers[Lane::Trailing as usize].watch_points(move |layout, ruling| {
         let mut layout = layout.clone();
         layout.solve();
-        _ = sender.send((ruling, name_of(&layout)));
+        _ = sender.send((ruling, name_of(&layout), layout.has_misfit()));
     });
     points
 }
@@ -62,7 +62,7 @@ impl World<'_> {
         self.dice.turn(Topic::Releases);
         let gap_us = self.dice.of(Topic::Releases).scale(20 * MS..=400 * MS);
         self.queue.after(gap_us, Event::Release);
-        (0..self.machines.len()).for_each(|server| self.examine_point(server));
+        (0..self.machines.len()).try_for_each(|server| self.examine_point(server))?;
         let attempt = self.releases.attempt.take().filter(|_| self.dice.of(Topic::Releases).percent(90));
         let (leader, id) = (
             attempt.map_or(self.dice.of(Topic::Releases).index(self.machines.len()), |it| it.leader),
@@ -100,13 +100,19 @@ impl World<'_> {
     }
 
     /// Like a real node, it takes its time, and passes over all but the last point.
-    fn examine_point(&mut self, server: usize) {
+    fn examine_point(&mut self, server: usize) -> Checked {
         if let Some(process) = self.machines[server].process.as_ref().filter(|it| it.paused.is_none())
             && self.dice.of(Topic::Releases).percent(60)
-            && let Some((ruling, name)) = process.points.try_iter().last()
+            && let Some((ruling, name, has_misfit)) = process.points.try_iter().last()
         {
+            ensure!(
+                !has_misfit || self.history.has_forked(),
+                Check::Settlement,
+                "s{server} would release a verdict without the edits that it rests on, at ruling {ruling}"
+            );
             self.store_finding(server, Point::Settled, ruling, name);
         }
+        Ok(())
     }
 
     pub fn store_finding(&mut self, server: usize, point: Point, ruling: u64, name: String) {

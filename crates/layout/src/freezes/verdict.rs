@@ -275,6 +275,16 @@ impl Layout {
         self.is_sound_alone(id) && parts.all(|part| self.is_sound(part, |attr| self.is_pinned_for_good(attr)))
     }
 
+    /// Whether an accepted freeze can be moved, or has another's name.
+    pub(crate) fn has_unsound_freeze(&self) -> bool {
+        let mut names = BTreeSet::new();
+        let mut accepted = self.freezes.iter().filter(|(id, it)| !self.is_unjudged(*id) && !it.loosens());
+        accepted.any(|(id, freeze)| {
+            freeze.mends().is_none() && !names.insert(&freeze.sign.name)
+                || !self.is_sound(id, |attr| self.is_pinned_for_good(attr))
+        })
+    }
+
     fn is_sound_alone(&self, id: Id) -> bool {
         let mut own = fixedbitset::FixedBitSet::with_capacity(self.solver.attribute_slots());
         self.visit_pinned(id, |attr, _| own.insert(attr.index()));

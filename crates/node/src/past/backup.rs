@@ -282,6 +282,6 @@ async fn settled_layout(node: &Node, extent: (Vector, u64)) -> Result<(Layout, V
     let clone = move |layout: &Layout, done: &Vector, record: &Record| {
         _ = reply.send((layout.clone(), done.clone(), record.clone()))
     };
-    node.send(Input::Visit(Lane::Trailing, Box::new(move |worker, _| worker.when_settled(0, clone))));
+    node.send(Input::Visit(Lane::Trailing, Box::new(move |worker, _| worker.when_readable(clone))));
     answer.await.map_err(|_| Problem::unavailable("the server is busy"))
 }

@@ -20,7 +20,7 @@ const KEPT_FINDINGS: usize = 64;
 /// Which state a point stands for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Point {
-    /// The trailing copy, as it comes to the ruling.
+    /// The trailing copy, as it comes to the ruling, or to the first after that at which it is not torn.
     Settled,
     /// The [interim](crate::Interim) of all that the ruling depends on.
     Interim,

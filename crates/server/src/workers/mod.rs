@@ -357,6 +357,15 @@ impl Worker {
         self.between_cuts(time_us, |trailing, place, record| watcher(trailing.layout(), &place.done, record));
     }
 
+    /// The same for a `reader` of the layout's values, which also waits until that is not [torn](Trailing::is_torn).
+    pub fn when_readable(&mut self, reader: impl FnOnce(&Layout, &Vector, &Record) + Send + 'static) {
+        if let Some(settler) = self.built_settler() {
+            settler.when_readable(Box::new(|trailing, place, record| {
+                reader(trailing.layout(), &place.done, record)
+            }));
+        }
+    }
+
     /// Likewise shows `watcher` the trailing copy's bound, and a way to begin a forecast from there.
     pub fn offer_forecast(&mut self, watcher: impl FnOnce(u64, &dyn Fn() -> Forecaster) + Send + 'static) {
         self.between_cuts(0, |trailing, place, record| {
@@ -376,15 +385,19 @@ impl Worker {
         time_us: u64,
         watcher: impl FnOnce(&Trailing, &Place, &Record) + Send + 'static,
     ) {
-        if let Some(Machine::Trailing(settler)) = &mut self.machine
-            && settler.build().is_ok()
-        {
+        if let Some(settler) = self.built_settler() {
             settler.when_settled(time_us, Box::new(watcher));
         }
     }
 
+    fn built_settler(&mut self) -> Option<&mut Settler> {
+        let Some(Machine::Trailing(settler)) = &mut self.machine else { return None };
+        settler.build().ok().map(|()| &mut **settler)
+    }
+
     /// Whenever the trailing copy comes to a [point](crate::Point::Settled), shows `watcher` the copy before that ruling, and the
-    /// ruling's number. Every server that works through it shows the same.
+    /// ruling's number. While the copy is [torn](Trailing::is_torn), a later ruling stands in for that. Every server that works
+    /// through it shows the same.
     pub fn watch_points(&mut self, watcher: impl FnMut(&Layout, u64) + Send + 'static) {
         if let Some(Machine::Trailing(settler)) = &mut self.machine {
             settler.point_watcher = Some(Box::new(watcher));

@@ -5,6 +5,9 @@
 //! batch's time is at least that of all it depends on, so each step takes in a causally closed set. The cut's
 //! [stragglers](crate::stragglers) are read before all that.
 //!
+//! A cut's bound may fall between a definition and a later removal that its verdict rests on. The layout is then
+//! [torn](Trailing::is_torn), so its readers and points wait for the first cut that leaves it otherwise.
+//!
 //! A peer's copy takes this one's place only once its volumes, of past edits and of the record, are here too. Until then this one
 //! can still go on, and so make them again, should the peer be lost.
 
@@ -102,6 +105,8 @@ pub(crate) struct Progress {
     pub recorded_us: u64,
     /// Whether the record lacks something until the next cut.
     pub has_rows: bool,
+    /// Whether a reader or a point waits, since the layout is torn.
+    pub wants_full_cut: bool,
     pub inboxes: Inboxes,
     /// The writers whose inboxes have changed since the last `Progress`, if that is known.
     pub stirred: Option<BTreeSet<u64>>,
@@ -163,6 +168,12 @@ pub(crate) struct Settler {
     rebuilds: BTreeSet<Purpose>,
     /// Each waits for settlement to reach a time.
     watchers: Vec<(u64, Watcher)>,
+    /// Each waits for a layout that is not torn.
+    readers: Vec<Watcher>,
+    /// Whether a point does.
+    is_point_due: bool,
+    /// Once that has been looked at since the last cut.
+    is_torn: Option<bool>,
     pub point_watcher: Option<PointWatcher>,
     pub interim: Keeper,
     has_run: bool,
@@ -194,6 +205,9 @@ impl Settler {
             is_export_wanted: false,
             rebuilds: BTreeSet::new(),
             watchers: Vec::new(),
+            readers: Vec::new(),
+            is_point_due: false,
+            is_torn: None,
             point_watcher: None,
             interim: Keeper::default(),
             has_run: false,
@@ -228,6 +242,7 @@ impl Settler {
             lender: None,
             recorded_us: self.recorded_us,
             has_rows: self.trailing.has_rows(),
+            wants_full_cut: self.is_torn == Some(true) && self.is_awaited(),
             inboxes: self.record.inboxes(self.recorded_us),
             stirred: None,
             owed: self.trailing.owed().map(|(writer, it)| (writer.get(), Bytes::from_owner(it))).collect(),
@@ -238,6 +253,38 @@ impl Settler {
         self.watchers.drain(..self.watchers.len().saturating_sub(MAX_WATCHERS - 1));
         self.watchers.push((time_us, watcher));
         self.show_watchers();
+    }
+
+    pub fn when_readable(&mut self, reader: Watcher) {
+        self.readers.drain(..self.readers.len().saturating_sub(MAX_WATCHERS - 1));
+        self.readers.push(reader);
+        self.show_readers();
+    }
+
+    fn is_awaited(&self) -> bool {
+        self.is_point_due || !self.readers.is_empty()
+    }
+
+    fn show_readers(&mut self) {
+        if self.cutting.is_some()
+            || !self.is_awaited()
+            || *self.is_torn.get_or_insert_with(|| self.trailing.is_torn())
+        {
+            return;
+        }
+        self.readers.drain(..).for_each(|reader| reader(&self.trailing, &self.place, &self.record));
+        if std::mem::take(&mut self.is_point_due)
+            && let Some(watcher) = &mut self.point_watcher
+        {
+            watcher(self.trailing.layout(), self.place.done.rulings + 1);
+        }
+    }
+
+    /// Call it when the layout has moved on.
+    fn show_all(&mut self) {
+        self.is_torn = None;
+        self.show_watchers();
+        self.show_readers();
     }
 
     fn show_watchers(&mut self) {
@@ -344,6 +391,7 @@ impl Settler {
             self.record.brief(&mut self.trailing);
         }
         (self.recorded_us, self.stirred) = (self.trailing.bound(), None);
+        self.show_all();
         self.export(results);
         match lender {
             Some(_) => self.save(&loan.checkpoint, results)?,
@@ -444,7 +492,7 @@ impl Settler {
                 self.place.done = loaded;
                 self.place.done.rulings = number;
                 self.place.outcomes.push(Arc::new(Outcome { number, corrections, overdue, belated }));
-                self.show_watchers();
+                self.show_all();
                 self.export(results);
                 self.make_understudy(results);
             }
@@ -470,10 +518,9 @@ impl Settler {
     }
 
     fn begin(&mut self, decision: &Decision) -> Result<(), Failure> {
-        if let Some(watcher) = &mut self.point_watcher
-            && Point::Settled.is_made_by(decision)
-        {
-            watcher(self.trailing.layout(), decision.number);
+        if self.point_watcher.is_some() && Point::Settled.is_made_by(decision) {
+            self.is_point_due = true;
+            self.show_readers();
         }
         decision.cut.as_ref().inspect(|cut| self.trailing.set_watching(cut.terms.is_some()));
         let ruling = Ruling::decode(&decision.ruling)?;

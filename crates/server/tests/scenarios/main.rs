@@ -31,5 +31,6 @@ mod safe;
 mod saving;
 mod scrub;
 mod split;
+mod torn;
 mod verdicts;
 mod waiting;

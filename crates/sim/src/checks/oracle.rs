@@ -148,7 +148,7 @@ pub fn is_one_belated(history: &History, edits: &[Edit]) -> bool {
 }
 
 /// An overdue edit may cost a replay, so none may be so without a cause. In a calm run, the only one is a cut that a `sync`
-/// asked for while the edit was on its way. A window of a few hundred bytes can also choke the links, and keep an edit
+/// or a release asked for while the edit was on its way. A window of a few hundred bytes can also choke the links, and keep an edit
 /// from its batch for longer than the grace period. So can a laptop that is taken `offline` on purpose.
 pub fn nothing_overdue(history: &History, config: &Config, offline: &[usize]) -> Checked {
     let (hurried, asked) = (history.hurried_us.len(), history.syncs_sent);
@@ -165,7 +165,7 @@ pub fn nothing_overdue(history: &History, config: &Config, offline: &[usize]) ->
     let bounds_us = history.rulings.iter().filter_map(|ruled| Some(ruled.decision.cut.as_ref()?.bound_us));
     let was_hurried = |&edit: &usize| {
         let passing_us = bounds_us.clone().find(|&bound_us| history.edits[edit].edit.time <= bound_us);
-        passing_us.is_some_and(|bound_us| history.hurried_us.contains(&bound_us))
+        passing_us.is_some_and(|it| history.hurried_us.contains(&it) || history.full_cuts_us.contains(&it))
     };
     let is_late = |edit: usize| history.batched_us[&edit] > history.edits[edit].edit.time + config.grace_us;
     let was_kept_back =
