@@ -25,6 +25,8 @@ impl Level {
     pub const CONTEXTS: Self = Self(9);
     /// The first at which a server whose settled layout is torn asks for a cut past every definition and removal.
     pub const FULL_CUTS: Self = Self(9);
+    /// The first at which most of a closed site's servers can vouch for the rest.
+    pub const CLOSED_SETS: Self = Self(9);
     /// The first at which a freeze keeps how its pipes are cut.
     pub const KEPT_CUTS: Self = Self(9);
     /// The first at which a cut notes in the settled layout what its belated edits leave in doubt.

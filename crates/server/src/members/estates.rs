@@ -2,14 +2,63 @@
 //!
 //! Only a witness speaks for its own disk. Any other hands over what it has once it is written off.
 //!
+//! All the servers of a closed site are missing at first. Whatever they saved, a majority of them held. So once a majority have
+//! handed over as witnesses, the rest go too. The register keeps count of that.
+//!
 //! Nothing is fetched here. A missing server is still a peer, so what only it has is a gap like any other.
 
 use std::collections::BTreeMap;
 
+use loft_roster::{Roster, Stage};
 use loft_wire::Vector;
+use serde::{Deserialize, Serialize};
 
 use super::steward::{answers, holds};
 use crate::context::Context;
+use crate::register::{Register, Write};
+
+const CLOSED: &str = "members/closed/";
+
+/// What is left of the set that a site was closed with.
+#[derive(Serialize, Deserialize)]
+struct ClosedSet {
+    /// The servers that have not handed over as witnesses.
+    silent: Vec<String>,
+    /// So many are no majority of the set.
+    spare: usize,
+}
+
+impl ClosedSet {
+    fn encode(&self) -> bytes::Bytes {
+        postcard::to_stdvec(self).expect("it is plain data").into()
+    }
+}
+
+/// The writes that go with the last step of a change, for the site that it closes.
+pub(super) fn noting_closure(register: &Register, roster: &Roster) -> impl Iterator<Item = Write> {
+    roster.changing_sites().filter(|&site| roster.is_closing(site)).map(|site| {
+        let silent = Vec::from_iter(roster.set(site, Stage::is_old).map(|it| roster.seats[it].name.clone()));
+        let set = ClosedSet { spare: silent.len().saturating_sub(1) / 2, silent };
+        register.replacing(format!("{CLOSED}{}", roster.sites[site]), Some(set.encode()))
+    })
+}
+
+/// Adds to some servers that have handed over those that they vouch for, and gives the writes that go with letting them go.
+pub(super) fn vouch(cx: &Context, spent: &mut Vec<String>) -> Vec<Write> {
+    let (roster, register) = (&cx.config.roster, &cx.replica.ledger().rulings.register);
+    let mut writes = Vec::new();
+    for (key, stored) in register.under(CLOSED) {
+        let Ok(mut set) = postcard::from_bytes::<ClosedSet>(&stored.value) else { continue };
+        let is_witness = |name: &str| roster.index_of(name).is_some_and(|it| cx.reaches_witness(it));
+        set.silent.retain(|name| !(spent.contains(name) && is_witness(name)));
+        let left = set.silent.iter().filter(|name| roster.is_missing(name) && !spent.contains(name));
+        let left = Vec::from_iter(left.cloned());
+        let is_over = left.is_empty() || set.silent.len() <= set.spare;
+        spent.extend(left.into_iter().filter(|_| is_over));
+        writes.push(register.replacing(key, (!is_over).then(|| set.encode())));
+    }
+    writes
+}
 
 /// What a missing server had, once it knew that it must take no more.
 struct Estate {

@@ -20,14 +20,14 @@
 use std::sync::Arc;
 
 use loft_roster::{Roster, Stage};
-use loft_wire::Vector;
+use loft_wire::{Level, Vector};
 
-use super::estates::Estates;
+use super::estates::{Estates, noting_closure, vouch};
 use super::{Membership, Panel};
 use crate::arbiter::Office;
 use crate::config::planted;
 use crate::context::Context;
-use crate::register::Change;
+use crate::register::{Change, Write};
 
 const COPY_ALL: &str = "copy the releases, the history and the stored past";
 const LEARN: &str = "learn of the change";
@@ -66,7 +66,7 @@ impl Steward {
         let is_ahead = || register.roster().is_some_and(|next| next.version > roster.version);
         let voters = roster.voters();
         let is_steady = !roster.is_changing() && cx.panel().voters == voters;
-        let spent = if is_steady { self.estates.handed_over(cx, settled, whole) } else { Vec::new() };
+        let mut spent = if is_steady { self.estates.handed_over(cx, settled, whole) } else { Vec::new() };
         if is_steady && spent.is_empty() || is_ahead() {
             // The last step is taken, though it may have yet to reach the disks.
             self.awaited = None;
@@ -80,15 +80,16 @@ impl Steward {
             self.awaited = ready.map(|()| office.hand_over(Some(successor(cx, voters)))).err();
             return;
         }
-        let mut step_to = |next: &Roster| {
-            let id = cx.stream.run.reverse_bits() ^ register.version();
-            office.request(Change { id, writes: vec![register.replacing_roster(next)] });
+        let mut step_to = |next: &Roster, mut writes: Vec<Write>| {
+            writes.push(register.replacing_roster(next));
+            office.request(Change { id: cx.stream.run.reverse_bits() ^ register.version(), writes });
         };
         if is_steady {
-            return roster.let_go(&spent).iter().for_each(step_to);
+            let writes = vouch(cx, &mut spent);
+            return roster.let_go(&spent).map_or((), |next| step_to(&next, writes));
         }
         if roster.has_withdrawn() && !roster.is_overlapping {
-            return step_to(&roster.finish());
+            return step_to(&roster.finish(), Vec::new());
         }
         if self.rulings == 0 {
             if register.roster().is_none_or(|visible| visible.version != roster.version) {
@@ -115,7 +116,9 @@ impl Steward {
             let ready = self.new_sets_hold_all(cx).and_then(new_sets_are_whole);
             ready.map(|()| roster.finish_doubting(&self.doubted))
         };
-        self.awaited = next.map(|next| step_to(&next)).err();
+        let closure =
+            noting_closure(register, roster).filter(|_| register.level() >= Some(Level::CLOSED_SETS));
+        self.awaited = next.map(|next| step_to(&next, closure.collect())).err();
     }
 
     fn newcomers_keep_up(&mut self, cx: &Context, is_whole: &dyn Fn(usize) -> bool) -> Result<(), Awaited> {

@@ -148,7 +148,9 @@ fn a_sync_waits_for_an_edit_that_never_left_the_two() {
 #[test]
 fn either_one_brings_back_a_saved_edit_even_if_its_site_has_been_closed_meanwhile() {
     for (back, is_closed) in [(7, false), (8, false), (7, true), (8, true)] {
-        let mut cluster = rebuilt();
+        let mut cluster = Cluster::new(3, 3);
+        cluster.raise();
+        let mut cluster = rebuild(cluster);
         LOST.into_iter().for_each(|server| cluster.crash(server));
         if is_closed {
             change(&mut cluster, &Request { close: Some("2".into()), ..Request::default() });
@@ -160,6 +162,43 @@ fn either_one_brings_back_a_saved_edit_even_if_its_site_has_been_closed_meanwhil
         let reader = cluster.open(0);
         cluster.sync(reader);
         assert_eq!(cluster.copies[reader].get("A.x"), Some(1), "s{back}, closed: {is_closed}");
+    }
+}
+
+/// The last site has saved `A`, and is closed once some of its servers have died.
+fn closed_without(dead: &[usize], dying: &[usize]) -> Cluster {
+    let mut cluster = Cluster::new(3, 3);
+    cluster.raise();
+    let author = cluster.open(8);
+    cluster.save(author, create("A", 1));
+    dead.iter().for_each(|&server| cluster.crash(server));
+    change(&mut cluster, &Request { close: Some("2".into()), ..Request::default() });
+    assert_eq!(cluster.server(0).roster().missing().count(), 3);
+    dying.iter().for_each(|&server| cluster.crash(server));
+    cluster
+}
+
+#[test]
+fn most_of_a_closed_site_vouch_for_a_server_that_dies_before_or_after() {
+    for (dead, dying) in [(&[8][..], &[][..]), (&[], &[8])] {
+        let mut cluster = closed_without(dead, dying);
+        assert_a_sync_has_the_edit(&mut cluster, 0);
+        cluster.until("all are retired", |it| (6..9).all(|server| it.server(0).roster().is_retired(server)));
+        assert_eq!(cluster.server(0).register().unwrap().under("members/closed/").count(), 0);
+    }
+}
+
+#[test]
+fn they_may_do_so_one_after_another_but_not_from_an_empty_folder() {
+    for is_wiped in [false, true] {
+        let mut cluster = closed_without(&[8], &[7]);
+        cluster.until("the last is retired", |it| it.server(0).roster().is_retired(6));
+        cluster.run(10 * SECOND);
+        assert_eq!(Vec::from_iter(cluster.server(0).roster().missing()), LOST);
+        is_wiped.then(|| cluster.wipe(7));
+        cluster.start(7);
+        cluster.run(20 * SECOND);
+        assert_eq!(cluster.server(0).roster().missing().count(), if is_wiped { 2 } else { 0 });
     }
 }
 
