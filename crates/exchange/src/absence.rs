@@ -16,7 +16,7 @@ pub struct Absence {
     /// Their names. With none, nothing is lacking.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub without: Vec<String>,
-    /// For each, the time in UTC since when its edits may be lacking.
+    /// For each, the time in UTC since when its edits may be lacking. It is the start of 1970 if none is known.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub since: BTreeMap<String, String>,
     /// The saved edits that rest on those, by user.
@@ -112,7 +112,7 @@ impl Absence {
 
     /// Its sentence, if it lacks anything.
     pub fn caveat(&self) -> Option<Caveat> {
-        let site = |name: &String| match self.since.get(name) {
+        let site = |name: &String| match self.since.get(name).filter(|it| !it.starts_with("1970-")) {
             Some(time) => {
                 format!("site {name} since {} UTC", time.split('.').next().unwrap_or(time).replace('T', " "))
             }

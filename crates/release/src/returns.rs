@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 
 use loft_layout::raw::Slot;
-use loft_layout::{Layout, Priority, ShapeView};
+use loft_layout::{Id, Layout, Priority, ShapeView};
 use loft_query::Query;
 
 use crate::compare::differing;
 
-/// The ids of a release's shapes that returning edits have changed or deleted, and how many shapes they have added to its part.
+/// The ids of a release's shapes that returning edits have changed, tied otherwise, deleted or taken out of its part, and how
+/// many shapes they have brought into that.
 ///
 /// `merged` is the release with those edits alone, as any copy would apply them. `settled` has them in their order, and later work
 /// too. A shape counts if it differs in both, so neither that work nor a rejected definition is blamed. With no `merged`, all
@@ -27,19 +28,33 @@ pub fn changed_on_return(
         differing.for_each(|shape| take_corrections(shape, release, merged, settled));
         merged.solve();
     }
-    let others = Vec::from_iter(merged.iter().chain([settled]));
-    let changed =
-        shapes_of(release, part).into_iter().filter(|&it| others.iter().all(|other| differs_in(it, other)));
-    let is_added = |it: &ShapeView| {
-        release.shape_with(it.id()).is_none()
-            && others.iter().all(|other| other.shape_with(it.id()).is_some())
+    let own = ids_in(release, part);
+    let others = Vec::from_iter(merged.iter().chain([settled]).map(|other| (other, ids_in(other, part))));
+    let is_changed = |&shape: &ShapeView| {
+        others.iter().all(|(other, ids)| {
+            let now = other.shape_with(shape.id()).filter(|_| ids.contains(&shape.id()));
+            now.is_none_or(|now| differs_in(shape, other) || !has_same_ties(shape, now))
+        })
     };
-    let ids = BTreeSet::from_iter(changed.map(|it| it.name().to_string()));
-    (ids.into_iter().collect(), shapes_of(settled, part).into_iter().filter(is_added).count())
+    let changed = own.iter().filter_map(|&id| release.shape_with(id)).filter(is_changed);
+    let added = others[0].1.difference(&own).filter(|id| others.iter().all(|(_, ids)| ids.contains(id)));
+    (BTreeSet::from_iter(changed.map(|it| it.name().to_string())).into_iter().collect(), added.count())
 }
 
-fn shapes_of<'a>(layout: &'a Layout, part: Option<&Query>) -> Vec<ShapeView<'a>> {
-    part.map_or_else(|| layout.shapes().collect(), |part| part.on_papers(layout))
+fn ids_in(layout: &Layout, part: Option<&Query>) -> BTreeSet<Id> {
+    let shapes = part.map_or_else(|| layout.shapes().collect(), |part| part.on_papers(layout));
+    shapes.iter().map(ShapeView::id).collect()
+}
+
+/// Whether they have the same constraints and checks, which may have been stated again.
+fn has_same_ties(old: ShapeView, new: ShapeView) -> bool {
+    let ids = |shape: ShapeView| {
+        BTreeSet::from_iter(shape.constraints().map(|it| it.id()).chain(shape.checks().map(|it| it.id())))
+    };
+    let texts = |shape: ShapeView| {
+        BTreeSet::from_iter(shape.constraints().map(|it| it.eq()).chain(shape.checks().map(|it| it.rule())))
+    };
+    ids(old) == ids(new) || texts(old) == texts(new)
 }
 
 /// A returning edit may have moved a shape by a tie that was removed later, and then only its settled keep shows that.

@@ -4,7 +4,7 @@ use loft_authoring::Authoring;
 use loft_layout::{Layout, Writer};
 use loft_piping::LayoutPiping;
 use loft_release::backup::{self, Backup, Manifest};
-use loft_release::{Contents, Digest, Vault, accept, compare, digest_of_file};
+use loft_release::{Contents, Digest, Vault, accept, changed_on_return, compare, digest_of_file};
 use serde_json::{Value, json};
 
 fn edited(mut layout: Layout, edits: &str) -> Layout {
@@ -35,6 +35,22 @@ fn a_file_keeps_its_digest_when_saved_on_windows_and_loses_it_for_a_micrometre()
     assert_eq!(of(format!("\u{feff}{}\r\n", text.replace('\n', "\r\n"))), digest);
     assert_ne!(of(text.replace("900", "900.001")), digest);
     assert_ne!(of(text.lines().skip(1).map(|line| format!("{line}\n")).collect()), digest);
+}
+
+#[test]
+fn a_return_counts_what_comes_into_a_part_and_what_is_tied_otherwise() {
+    let far = r#"{"op":"create","shape":"T2","kind":"tank","block":2}
+        {"op":"set","values":{"V1.block":1,"P1.block":1,"T1.block":1}}"#;
+    let (release, part) = (edited(sample(), far), "block = 1".parse().unwrap());
+    let told = |returning: &str, later: &str| {
+        let merged = edited(release.clone(), returning);
+        let (ids, added) =
+            changed_on_return(&release, Some(&part), Some(merged.clone()), &edited(merged, later));
+        (ids.join(" "), added)
+    };
+    let (into, untie) = (r#"{"op":"set","values":{"T2.block":1}}"#, r#"{"op":"remove","constraint":"c1"}"#);
+    assert_eq!([told(into, ""), told(untie, "")], [(String::new(), 1), ("P1 V1".into(), 0)]);
+    assert_eq!([told("", into), told("", untie)], [(String::new(), 0), (String::new(), 0)]);
 }
 
 #[test]

@@ -100,7 +100,7 @@ impl Forecaster {
 }
 
 /// Shows `take` the edits of some [batches](crate::Server::saved_at), in the order of their batches' times. Says whether `read` has
-/// given them all.
+/// given all that they have saved. It has not if one is a deposit, whose edits any server may have shown.
 pub fn read_edits(
     [after, upto]: [Vector; 2],
     mut read: impl FnMut(Lack) -> Option<Portion>,
@@ -114,7 +114,9 @@ pub fn read_edits(
             }
             Ok(_) => {}
             Err(starved) => {
-                if !read(Lack(merge.need(starved, &upto, WINDOW_BYTES))).is_some_and(|it| merge.take(it.0)) {
+                if !read(Lack(merge.need(starved, &upto, WINDOW_BYTES)))
+                    .is_some_and(|it| !it.0.has_empty_batch() && merge.take(it.0))
+                {
                     return false;
                 }
             }

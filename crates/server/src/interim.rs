@@ -61,7 +61,7 @@ pub struct Found {
     pub vector: Vector,
     /// The deposits that they could not.
     pub unseen: Unseen,
-    /// For each absent site, its name and a date since when its edits may be lacking.
+    /// For each absent site, its name and a date since when its edits may be lacking, which is 0 if none is known.
     pub since_us: Vec<(String, u64)>,
 }
 
@@ -158,6 +158,7 @@ fn nudge(cx: &Context) -> Change {
 }
 
 /// The last moment at which most of a site are known to have held nothing that this server lacks, or else the last cut's.
+/// Its missing servers may have saved edits by themselves, and no cut waits for those. So each must have been heard too.
 fn since_us(cx: &Context, site: usize, date_us: u64) -> u64 {
     let ledger = cx.replica.ledger();
     let heard_us = |server: usize| {
@@ -167,7 +168,9 @@ fn since_us(cx: &Context, site: usize, date_us: u64) -> u64 {
     };
     let cut_us =
         crate::Calendar::of(&ledger.rulings.register).date_us(ledger.rulings.last_cut().time_us, date_us);
-    Some(cx.majority_at(site, heard_us)).filter(|&it| it > 0).unwrap_or(cut_us)
+    let present_us = Some(cx.majority_at(site, heard_us)).filter(|&it| it > 0).unwrap_or(cut_us);
+    let missing = cx.config.roster.missing().filter(|&it| cx.config.roster.seats[it].site == site);
+    missing.map(heard_us).fold(present_us, u64::min)
 }
 
 /// Keeps the trailing lane's interim supplied.

@@ -63,6 +63,12 @@ impl Spool {
             + self.runs.values().map(|run| run.last.saturating_sub(run.after) as usize).sum::<usize>()
     }
 
+    /// Whether one of its batches shows no edit, as a deposit does.
+    pub fn has_empty_batch(&self) -> bool {
+        let mut batches = self.runs.values().flat_map(|run| run.clone().into_batches()).flatten();
+        batches.any(|(_, edits)| edits.is_empty())
+    }
+
     /// What it has of each source.
     pub fn stretches(&self) -> impl Iterator<Item = Stretch> {
         let rulings = self.rulings.first().zip(self.rulings.last()).map(|(first, last)| Stretch {

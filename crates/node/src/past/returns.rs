@@ -80,7 +80,7 @@ pub(crate) fn reconcile(sides: &[Arc<Register>], values: &mut BTreeMap<String, B
 pub(super) async fn watch(node: Arc<Node>) {
     loop {
         sleep(LOOK_INTERVAL).await;
-        if node.register.read().is_ok_and(|it| it.under(HAD_AREA).next().is_some())
+        if node.register.read().is_ok_and(|it| all(&it).iter().any(|it| it.outcome.is_none()))
             && crate::status::of_server(&node)
                 .await
                 .is_ok_and(|it| it.role == loft_server::Role::Arbiter && it.absent.is_empty())
@@ -122,7 +122,9 @@ async fn tell(node: &Arc<Node>) -> Result<(), Problem> {
         let settled = live.settled_copy().await?;
         let roster = node.listing().roster.clone();
         let is_gone = |name: &&String| roster.serving_sites().all(|site| roster.sites[site] != **name);
-        let gone = Vec::from_iter(record.without.iter().filter(is_gone).cloned());
+        // The record has come from a backup, and so the sites were another cluster's.
+        let is_restored = register.get(&format!("{HAD_AREA}{name}")).is_none();
+        let gone = Vec::from_iter(record.without.iter().filter(|it| is_restored || is_gone(it)).cloned());
         let compare = move |release: &mut Layout| {
             let merged = merged.and_then(|it| Layout::load(&it).ok());
             let sure = merged.is_some();

@@ -186,6 +186,8 @@ impl Teller {
         deposit: Arc<Deposit>,
     ) {
         if asker.0 == cx.config.me || !self.has_proxy && !cx.is_backlogged() && has_room(cx) {
+            // Whoever reads only the edits of batches knows a deposit by its having none.
+            intake.close(cx);
             self.owed.insert(intake.append(cx, Some(Custody::Deposit(deposit))), asker);
         }
     }

@@ -8,6 +8,7 @@ use loft_wire::{Level, Whose};
 
 use crate::cluster::{Cluster, SECOND};
 use crate::copy::{create, define, remove, set};
+use crate::forecast::read_log;
 use crate::members::order;
 
 pub fn kill_the_first_site(cluster: &mut Cluster) {
@@ -47,6 +48,22 @@ fn nobody_sees_a_deposit_until_the_site_is_back_and_then_the_first_sync_has_it_w
     (0..3).for_each(|server| cluster.start(server));
     assert_eq!(after_a_sync(&mut cluster, 8), [Some(3), Some(2)]);
     assert_eq!((cluster.footprint(8, "deposited bytes"), cluster.status(8).overdue), (0, 0));
+}
+
+#[test]
+fn a_return_is_not_told_from_the_log_if_the_site_took_a_deposit() {
+    let (mut cluster, _) = with_deposits(|_| {});
+    let author = cluster.open(6);
+    cluster.save(author, create("C", 1));
+    cluster.run(SECOND);
+    let visible = cluster.server(7).extent().0;
+    let told = ["1", "2"].map(|site| {
+        let (stretch, mut edits) =
+            (cluster.server(7).saved_at(&[site.into()], &Default::default(), &visible), 0);
+        loft_server::read_edits(stretch, |lack| read_log(&mut cluster, 7, lack), |_| edits += 1)
+            .then_some(edits)
+    });
+    assert_eq!(told, [None, Some(1)]);
 }
 
 #[test]

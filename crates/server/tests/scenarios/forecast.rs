@@ -3,7 +3,7 @@
 use std::sync::mpsc;
 
 use loft_layout::{Layout, Value};
-use loft_server::{Forecaster, Lane, Notice, Stacks};
+use loft_server::{Forecaster, Lack, Lane, Notice, Portion, Stacks};
 
 use crate::cluster::{Cluster, SECOND};
 use crate::copy::{create, define, set};
@@ -18,20 +18,24 @@ fn stacks(cluster: &mut Cluster, server: usize) -> Stacks {
     cluster.parts(server).1[Lane::Trailing as usize].record().unwrap().1
 }
 
+pub fn read_log(cluster: &mut Cluster, server: usize, lack: Lack) -> Option<Portion> {
+    let (reply, answer) = mpsc::channel();
+    cluster.parts(server).0.read_for_forecast(lack, move |portion| _ = reply.send(portion));
+    loop {
+        match answer.try_recv() {
+            Err(mpsc::TryRecvError::Empty) => cluster.run(SECOND / 100),
+            outcome => return outcome.ok(),
+        }
+    }
+}
+
 /// Returns how many portions it read.
 fn catch_up(cluster: &mut Cluster, server: usize, forecaster: &mut Forecaster) -> usize {
     let (visible, mut library, mut portions) =
         (cluster.server(server).extent().0, stacks(cluster, server), 0);
     let read = |lack| {
-        let (reply, answer) = mpsc::channel();
-        cluster.parts(server).0.read_for_forecast(lack, move |portion| _ = reply.send(portion));
         portions += 1;
-        loop {
-            match answer.try_recv() {
-                Err(mpsc::TryRecvError::Empty) => cluster.run(SECOND / 100),
-                outcome => return outcome.ok(),
-            }
-        }
+        read_log(cluster, server, lack)
     };
     forecaster.catch_up(&visible, &mut library, read).unwrap();
     portions

@@ -113,6 +113,29 @@ fn assert_no_answer_without_the_first_site(cluster: &mut Cluster) {
 }
 
 #[test]
+fn an_answer_without_a_site_lacks_it_since_its_missing_servers_were_last_heard() {
+    let mut cluster = Cluster::new(3, 3);
+    cluster.raise();
+    cluster.run(SECOND);
+    let before_us = cluster.time_us();
+    let mut cluster = rebuild(cluster);
+    cluster.run(20 * SECOND);
+    cluster.crash(1);
+    cluster.start(1);
+    cluster.until("it serves", |it| it.status(1).serving);
+    let [heard_us, unheard_us] = [0, 1].map(|server| {
+        let mut quest = cluster.parts(server).0.seek_without(&["2".into()]).unwrap();
+        let mut pursue = || {
+            cluster.run(SECOND / 10);
+            cluster.parts(server).0.pursue(&mut quest)
+        };
+        (0..300).find_map(|_| pursue()).unwrap().since_us[0].1
+    });
+    assert!((before_us - SECOND..=before_us + SECOND / 10).contains(&heard_us));
+    assert_eq!(unheard_us, 0);
+}
+
+#[test]
 fn servers_that_were_replaced_while_cut_off_give_no_answer_without_the_site_that_knows() {
     assert_no_answer_without_the_first_site(&mut replaced_unheard());
 }

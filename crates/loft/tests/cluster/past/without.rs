@@ -229,6 +229,18 @@ fn a_release_without_a_dead_site_of_six_names_the_unseen_work() {
 }
 
 #[test]
+fn a_restored_cluster_says_that_the_site_which_a_release_lacks_will_not_return() {
+    let (cluster, _copies) = after_a_cut();
+    run(&cluster, "release create r1 --without c");
+    run(&cluster, "backup create b --without c");
+    let backup = beside(&cluster, "b");
+    let restored = Cluster::start(&["--servers", "1", "--restore", backup.to_str().unwrap()]);
+    let outcome = || json_of(&restored, "release list")["returns"][0]["outcome"].clone();
+    eventually("it has an outcome", || !outcome().is_null());
+    assert_eq!((&outcome()["gone"], &outcome()["sure"]), (&json!(["c"]), &json!(false)));
+}
+
+#[test]
 fn unseen_work_that_is_in_files_is_named_by_a_release_and_shows_once_the_site_is_back() {
     let mut cluster = Cluster::start(&["--servers", "1", "--allow-faults"]);
     let (mut a, mut copy) = (copy_at(&cluster, "a"), cluster.copy("c"));
