@@ -14,7 +14,8 @@ use crate::geometry::Rect;
 /// A slice renews this many blocks of slots, in about a fifth of a millisecond.
 const SLICE_BLOCKS: usize = 64;
 /// What people can choose from without typing, and how many values of each.
-pub const FACETS: [&str; 3] = [SYSTEM, "deck", "kind"];
+pub const FACETS: [&str; 3] = [SYSTEM, DECK, "kind"];
+const DECK: &str = "deck";
 const MOST_VALUES: usize = 200;
 
 /// What becomes of the shapes that do not match.
@@ -54,6 +55,11 @@ pub struct Facet {
     /// Each value, how many shapes have it, and whether the filter picks it.
     values: Vec<(String, usize, bool)>,
     more: usize,
+}
+
+/// How the layout spells a facet's attribute. Piping reads a deck in any case, as a list's heading gives it.
+fn spelling(layout: &Layout, facet: &str) -> String {
+    if facet == DECK { loft_drawing::typed::Typed::named(layout, facet).name } else { facet.into() }
 }
 
 impl Filter {
@@ -129,7 +135,8 @@ impl Filter {
 
     pub fn facets(&self, layout: &Layout) -> [Facet; 3] {
         FACETS.map(|attribute| {
-            let (shares, mut picked) = (census(layout, attribute), chosen(&self.text(), attribute));
+            let name = &spelling(layout, attribute);
+            let (shares, mut picked) = (census(layout, name), chosen(&self.text(), name));
             let more = shares.len().saturating_sub(MOST_VALUES);
             let mut values = Vec::new();
             for (place, share) in shares.into_iter().enumerate() {
@@ -168,6 +175,7 @@ impl Editor {
         value: String,
         on: bool,
     ) -> Result<(), QueryError> {
+        let attribute = &spelling(layout, attribute);
         let mut values = chosen(&self.filter.text(), attribute);
         values.retain(|it| *it != value);
         values.extend(on.then_some(value));

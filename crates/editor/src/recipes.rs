@@ -2,6 +2,7 @@
 
 use loft_authoring::{Levers, relating, wanted_by};
 use loft_layout::{AttributeView, CheckView, Field, Layout, Reason, Request, ShapeView, format_mm};
+use loft_piping::ShapePiping;
 use serde::{Deserialize, Serialize};
 
 use crate::figure::{Figure, NEW_TEXT, Symbol, axis_of, end_field, number, term, text};
@@ -178,7 +179,11 @@ fn same_size(shapes: &[Placed]) -> Vec<Tie> {
         _ => &[],
     };
     let ties = |shape: ShapeView<'_>| -> Vec<Tie> {
-        fields.iter().map(|field| Tie::equal(term(shape, field), &term(shapes[0].0, field), 0)).collect()
+        // A fitting's length goes with the other's length, whichever way each faces.
+        let is_across =
+            shape.facing().zip(shapes[0].0.facing()).is_some_and(|(own, first)| own % 2 != first % 2);
+        let leader = |at: usize| term(shapes[0].0, fields[at ^ usize::from(is_across)]);
+        fields.iter().enumerate().map(|(at, field)| Tie::equal(term(shape, field), &leader(at), 0)).collect()
     };
     shapes.iter().skip(1).flat_map(|shape| ties(shape.0)).collect()
 }

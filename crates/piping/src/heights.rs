@@ -23,7 +23,7 @@ impl Run {
     }
 
     /// The heights of its lower and its higher end.
-    pub(crate) fn heights(self) -> [i64; 2] {
+    pub fn heights(self) -> [i64; 2] {
         [i64::min, i64::max].map(|pick| pick(self.0[0][2], self.0[1][2]))
     }
 

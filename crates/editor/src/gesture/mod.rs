@@ -8,6 +8,7 @@ mod offset;
 mod place;
 mod ports;
 mod resize;
+mod riser;
 mod route;
 mod snap;
 mod stack;

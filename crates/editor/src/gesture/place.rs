@@ -1,7 +1,7 @@
 //! Placing a symbol from the palette, and seating a fitting on a pipe.
 
 use loft_layout::{AttributeView, Id, Layout, Request, ShapeView, Value, attribute_name};
-use loft_piping::{ROUNDING, ShapePiping, TURNED_ROUND};
+use loft_piping::{HEIGHTS, ROUNDING, ShapePiping, TURNED_ROUND};
 
 use super::ports::is_tied;
 use super::stack::{Originals, Unsure, falling, is_in, pick, unseated};
@@ -16,7 +16,7 @@ use crate::ties::{Tie, square_check};
 use crate::{Editor, Host};
 
 /// A fitting that is placed this near a pipe goes on it.
-const ON_PIPE_PX: f64 = 8.0;
+pub(super) const ON_PIPE_PX: f64 = 8.0;
 /// The largest selection whose fittings are seated where it is put.
 const MOST_SEATED: usize = 100;
 
@@ -215,6 +215,11 @@ impl Editor {
         for id in Vec::from_iter(shapes.into_iter().filter(is_free).map(|shape| shape.id())) {
             let layout = host.layout();
             let Some(fitting) = layout.shape_with(id) else { continue };
+            if let Some(riser) = self.riser_under(layout, fitting) {
+                let ties = riser.ties(&fitting.name());
+                self.tie_up(host, &[], ties);
+                continue;
+            }
             let model = originals.of(fitting).unwrap_or(fitting);
             let centre = Figure::of(layout, fitting).bounds().centre();
             match self.seat_under(layout, [fitting, model], |pipe| !self.selection.contains(pipe.slot())) {
@@ -240,15 +245,28 @@ impl Editor {
     ) -> bool {
         let layout = host.layout();
         let (figure, seat) = self.placement(layout, symbol, points);
-        let (is_unsure, seat) = (seat.is_err(), seat.ok().flatten());
+        // Level pipes end at most risers, so there it takes a selected one.
+        let mut risers =
+            self.risers_at(layout, symbol, Rect::between(points[0], points[1]).centre()).into_iter();
+        let riser = risers.find(|it| matches!(seat, Ok(None)) || self.selection.contains(it.pipe.slot()));
+        let (is_unsure, seat) =
+            if riser.is_some() { (false, None) } else { (seat.is_err(), seat.ok().flatten()) };
+        let figure = riser.map_or(figure, |it| {
+            let Rect { min, max } = centred(
+                it.ring(),
+                if points[0] == points[1] { symbol.catalogue().2 } else { figure.bounds().size() },
+            );
+            Figure { symbol, ..Figure::pipe(min, max) }
+        });
+        let pipe = seat.as_ref().map(|it| it.pipe).or(riser.map(|it| it.pipe));
         let (kind, prefix, _) = symbol.catalogue();
-        if let Some((pipe, freeze)) = seat.as_ref().and_then(|it| Some((it.pipe.name(), it.pipe.freeze()?))) {
+        if let Some((pipe, freeze)) = pipe.and_then(|it| Some((it.name(), it.freeze()?))) {
             let refusal = freeze.refusal(&format!("A {kind} would change how {pipe} is cut, which is in"));
             self.trouble.problem = Some(Problem::refused(layout, &Request::Batch(Vec::new()), &refusal));
             return false;
         }
         let name = self.names.fresh(layout, prefix);
-        let system = seat.as_ref().map_or(system, |seat| text(seat.pipe, SYSTEM));
+        let system = pipe.map_or(system, |pipe| text(pipe, SYSTEM));
         let numbers =
             ["x", "y", "w", "h"].into_iter().zip([figure.from.0, figure.bounds().size().0].concat());
         let mut values: Vec<_> =
@@ -263,11 +281,12 @@ impl Editor {
                 .then(|| Pose::of(kind, figure.bounds().size().0, |_| "").facing(symbol)),
         };
         values.extend(facing.map(|facing| (FACING.into(), Value::Text(facing.into()))));
+        values.extend(riser.map(|it| (HEIGHTS[2].into(), Value::Number(it.vacancy()))));
         let turn = seat.as_ref().filter(|it| it.pipe.is_turned_round() && it.branch.is_none());
         values.extend(turn.map(|_| (TURNED_ROUND.into(), Value::Number(MM))));
 
-        let ties =
-            seat.map(|seat| seat.ties(layout, &name, &figure, seat::formula(host))).unwrap_or_default();
+        let ties = seat.map(|seat| seat.ties(layout, &name, &figure, seat::formula(host)));
+        let ties = ties.or(riser.map(|it| it.ties(&name))).unwrap_or_default();
         let create = Request::Create { shape: name.clone(), kind: kind.into(), values };
         let request = Request::Batch([&[create], crate::items(&self.define_all(layout, ties))].concat());
         let placed = self.commit(host, &format!("Add {kind}"), &request);

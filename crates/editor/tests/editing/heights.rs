@@ -284,3 +284,26 @@ fn a_check_valve_on_a_riser_still_flows_upwards_when_all_is_turned() {
         assert_eq!(desk.text("V.facing"), facing);
     }
 }
+
+#[test]
+fn a_fitting_is_seated_on_a_riser_and_goes_with_it() {
+    let mut desk = Desk::with_specified_pipe();
+    assert_eq!(desk.call("addRiser", json!({"typed": "2000"})), true);
+    let (riser, listed) = (desk.selected().remove(0), desk.wrongs());
+    let whole = desk.cuts(&riser);
+    let valve = desk.put("valve", [2000, 0]);
+    assert_eq!(desk.of(&valve, ["cx", "cy", "z"]), [2000.0, 0.0, 1000.0]);
+    let cuts = desk.cuts(&riser);
+    assert!(cuts.len() == 2 && cuts.iter().sum::<f64>() < whole[0], "{cuts:?}");
+    assert_eq!(desk.wrongs(), listed);
+
+    desk.edit(json!({"op": "create", "shape": "W", "kind": "valve", "x": 2900, "y": 950, "w": 200, "h": 100, "z": 1600, "sits_open": "spare"}));
+    desk.drag(&["W"], [-1000.0, -1000.0]);
+    let cuts = desk.cuts(&riser);
+    assert_eq!((cuts.len(), desk.wrongs()), (3, listed));
+    desk.drag(&[&riser], [500.0, 0.0]);
+    assert_eq!(
+        (desk.of(&valve, ["cx"]), desk.of("W", ["cx"]), desk.cuts(&riser)),
+        ([2500.0], [2500.0], cuts)
+    );
+}

@@ -355,3 +355,24 @@ fn a_frozen_pipe_keeps_its_pieces_or_is_listed() {
     assert_eq!(recut["name"], format!("recut:{main}"));
     assert!(recut.to_string().contains(&unheard), "{recut}");
 }
+
+#[test]
+fn same_size_gives_a_level_and_an_upright_valve_one_length() {
+    let mut desk = Desk::new(&[]);
+    desk.edit(json!({"op": "create", "shape": "V", "kind": "valve", "w": 270, "h": 180, "facing": "right"}));
+    desk.edit(
+        json!({"op": "create", "shape": "W", "kind": "valve", "x": 900, "w": 100, "h": 200, "facing": "up"}),
+    );
+    assert!(desk.constrain(&["V", "W"], "same-size"));
+    assert_eq!(desk.of("W", ["w", "h"]), [180.0, 270.0]);
+}
+
+#[test]
+fn the_filter_has_the_decks_in_the_layouts_own_spelling() {
+    let mut desk = Desk::new(&[]);
+    for (name, deck) in [("A", "upper"), ("B", "lower")] {
+        desk.edit(json!({"op": "create", "shape": name, "kind": "tank", "Deck": deck}));
+    }
+    desk.call("tick", json!({"attribute": "deck", "value": "upper", "on": true}));
+    assert_eq!(desk.run("facets")[1]["values"], json!([["lower", 1, false], ["upper", 1, true]]));
+}
