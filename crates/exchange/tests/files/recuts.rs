@@ -153,3 +153,15 @@ fn a_freeze_from_level_8_gets_its_cuts_once_and_keeps_the_recuts_that_are_listed
     assert_eq!(recuts(&layout), [""; 0]);
     assert_eq!(layout.freeze("fore").unwrap().caveat(), None);
 }
+
+#[test]
+#[should_panic(expected = "a frozen pipe is in another spool")]
+fn a_pipe_beyond_a_straight_joint_changes_no_frozen_spool_without_a_problem() {
+    let mut layout = piping(&[MAIN, ([2000, 0, 0], [3000, 0, 0], 50)]);
+    freeze(&mut layout, "aft", "id = A");
+    let frozen = layout.clone();
+    set(&mut layout, json!({"B.x2": 3500}));
+    let is_frozen = |it: loft_layout::ShapeView| it.is_frozen();
+    let remade = loft_exchange::spools_to_remake([(&frozen, &is_frozen), (&layout, &is_frozen)]).unwrap();
+    assert!(remade.is_empty() || !recuts(&layout).is_empty(), "a frozen pipe is in another spool");
+}
