@@ -304,28 +304,20 @@ fn a_damaged_file_in_a_folder_from_0_4_0_is_not_replaced_by_an_earlier_one() {
 
 #[test]
 fn a_restore_gives_the_file_again_to_a_site_whose_founders_have_lost_it() {
-    let mut cluster = Cluster::start(&["--sites", "2", "--servers", "1", "--machines", "1"]);
+    let cluster = Cluster::start(&["--sites", "2", "--servers", "1", "--machines", "1"]);
     let file = &cluster.path();
     cluster.copy("a").save_box("A", 1);
     run(file, "backup create monday");
     // Its founder cannot make a data folder, so the layout does not open.
-    let folder = cluster
-        .file
-        .machines
-        .iter()
-        .find(|it| it.name == "b-1")
-        .unwrap()
-        .dir
-        .as_ref()
-        .unwrap()
-        .join("layouts/two");
+    let machine = cluster.file.machines.iter().find(|it| it.name == "b-1").unwrap();
+    let folder = machine.dir.as_ref().unwrap().join("layouts/two");
     std::fs::create_dir_all(&folder).unwrap();
     std::fs::write(folder.join(".draft"), "").unwrap();
     let mut restore = crate::harness::Process::start(&mut command(file, "backup restore monday --as two"));
     eventually("it has been given the file", || folder.join(".backup/file").exists());
-    cluster.kill("b-1");
-    std::fs::remove_dir_all(&folder).unwrap();
-    super::restart(&mut cluster, "b-1");
+    std::fs::remove_file(folder.join(".backup/file")).unwrap();
+    eventually("it has been given it again", || folder.join(".backup/file").exists());
+    std::fs::remove_file(folder.join(".draft")).unwrap();
     assert!(restore.wait());
     assert_eq!(copy(file, "two", "b").sync().get("A.x"), 1);
 }
