@@ -14,6 +14,7 @@ use crate::gesture::{offset_of, unwatching};
 use crate::history::{definition_of, in_deleting_order};
 use crate::length::{parse_equation, parse_length};
 use crate::recipes::Recipe;
+use crate::relations::stopped_short;
 use crate::seat::tied_outside;
 use crate::selection::Mode;
 use crate::slope::typed_ties;
@@ -145,7 +146,13 @@ impl Editor {
         });
         let label = format!("Change {field}");
         match request {
-            Ok(request) => self.commit_on(host, &label, &request, handled),
+            Ok(request) => {
+                let is_done = self.commit_on(host, &label, &request, handled);
+                if let Some(remark) = stopped_short(host.layout(), &request).filter(|_| is_done) {
+                    self.trouble.remark = Some(remark);
+                }
+                is_done
+            }
             refused => {
                 self.history.close(&label);
                 self.commit_parsed(host, "", refused)

@@ -196,13 +196,20 @@ fn equal_length(shapes: &[Placed]) -> Vec<Tie> {
         let middle = shapes[0].1.bounds().centre();
         let is_end_free = figure.to.distance(middle) >= figure.from.distance(middle);
         let (free, other) = if is_end_free { (end, start) } else { (start, end) };
-        Some(match (figure.to[axis] > figure.from[axis]) == is_end_free {
+        let on_the_plan = match (figure.to[axis] > figure.from[axis]) == is_end_free {
             true => format!("{free} - {other}"),
             false => format!("-{free} + {other}"),
-        })
+        };
+        // An attribute of its own may have the name.
+        let length = placed.0.measured_between().map_or(on_the_plan, |_| term(placed.0, loft_layout::LENGTH));
+        Some((length, [free, other]))
     };
     let lengths: Vec<_> = shapes.iter().map(length).collect::<Option<_>>().unwrap_or_default();
-    lengths.iter().skip(1).map(|own| Tie::relating(format!("{own} = {}", lengths[0]))).collect()
+    let tie = |(own, ends): &(String, [String; 2])| Tie {
+        adjust: Some([&ends[..], &lengths[0].1].concat()),
+        ..Tie::relating(format!("{own} = {}", lengths[0].0))
+    };
+    lengths.iter().skip(1).map(tie).collect()
 }
 
 /// Keeps each shape clear of the first, on the side where it is now.

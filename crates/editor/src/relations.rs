@@ -3,7 +3,8 @@
 use std::borrow::Cow;
 
 use loft_authoring::{may_imply_more, relating};
-use loft_layout::{AsTyped, Layout, Reason, Refusal, Request, format_mm};
+use loft_layout::{AsTyped, Layout, Reason, Refusal, Request, Value, format_mm};
+use loft_piping::relations::MOST_ROUNDING;
 
 use crate::length::{parse_equation, parse_length};
 use crate::{Editor, Host};
@@ -14,6 +15,22 @@ pub fn spelled_out<'a>(host: &mut impl Host, request: &'a Request) -> Result<Cow
         true => host.spell_out(request).map(Cow::Owned),
         false => Ok(Cow::Borrowed(request)),
     }
+}
+
+/// A remark on a typed value that went through, and that a bound or a relation has kept from where it was asked to be.
+pub fn stopped_short(layout: &Layout, request: &Request) -> Option<String> {
+    let [Request::Set { values }, ..] = crate::items(request) else { return None };
+    let (name, Value::Number(aim)) = values.first()? else { return None };
+    let Value::Number(reached) = layout.attribute(name).filter(|it| it.is_locked())?.value() else {
+        return None;
+    };
+    (reached.abs_diff(*aim) > MOST_ROUNDING as u64).then(|| {
+        format!(
+            "{name} is {}, and not {}: a bound or a relation holds it.",
+            format_mm(reached),
+            format_mm(*aim)
+        )
+    })
 }
 
 /// An equation that only two-way ties contradict is best shown as the loop that it would close.

@@ -62,7 +62,7 @@ fn equal_length_leaves_the_first_pipe_alone_and_a_relation_is_restated_when_its_
     desk.select(&["A"]);
     let problems = desk.run("panel")["shape"]["problems"].take();
     let problem = problems.as_array().unwrap().iter().find(|it| !it["restate"].is_null()).unwrap();
-    assert_eq!(problem["title"], "Broken: C.x2 - C.x1 = A.x2 - A.x1");
+    assert_eq!(problem["title"], "Broken: C.length = A.length");
     assert_eq!(desk.call("restate", json!({"check": problem["restate"]})), true);
     desk.edit(json!({"op": "set", "values": {"A.x2": 1300}}));
     let [a1, a2, c1, c2] = desk.mm(["A.x1", "A.x2", "C.x1", "C.x2"]);

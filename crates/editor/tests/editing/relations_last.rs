@@ -454,3 +454,61 @@ fn a_turn_does_not_bring_back_a_relation() {
 fn a_root_is_not_rounded_before_it_is_used() {
     assert_eq!(Desk::boxes(&[(0, 0)], &["A.x := 10000 * sqrt(2)"]).mm(["A.x"]), [14142.136]);
 }
+
+#[test]
+fn equal_length_minds_heights() {
+    let pipes = [
+        r#"{"shape":"A","kind":"pipe","x2":2000}"#,
+        r#"{"shape":"C","kind":"pipe","y1":500,"x2":900,"y2":500}"#,
+    ];
+    let mut desk = Desk::new(&pipes);
+    assert!(desk.constrain(&["A", "C"], "equal-length"));
+    desk.edit(json!({"op": "set", "values": {"C.z2": 1000}}));
+    let mut problems = desk.host.layout.problems().into_iter().map(|it| it.message);
+    assert!(problems.any(|it| it == "C.length = A.length is out by 236.068 mm"));
+}
+
+#[test]
+fn a_place_that_is_typed_past_a_bound_gets_a_remark() {
+    let mut desk = Desk::boxes(&[(0, 0), (300, 0)], &["B.x >= A.right + 50"]);
+    assert!(desk.set("B", "x", "20"));
+    assert_eq!(desk.run("takeRemark"), "B.x is 150, and not 20: a bound or a relation holds it.");
+}
+
+#[test]
+#[should_panic(expected = "it is only watched")]
+fn a_new_relation_whose_constraint_is_rejected_is_rejected_whole() {
+    let mut yard = yard();
+    yard.at(ANA).edit(relate("even", "C.x - B.x = B.x - A.x"));
+    yard.at(BEN).edit(relate("wider", "C.x - B.x = B.x - A.x + 500"));
+    yard.settled([]);
+    assert!(yard.live.check("wider").is_none(), "it is only watched");
+}
+
+#[test]
+#[should_panic(expected = "more than 255 attributes")]
+fn a_shape_takes_any_number_of_bounds() {
+    let mut desk = Desk::boxes(&[(9000, 0)], &[]);
+    for name in (0..127).map(|it| format!("F{it}")) {
+        desk.edit(json!({"op": "create", "shape": name, "kind": "box"}));
+        desk.edit(relate(&name, &format!("A.x >= {name}.right + 5")));
+    }
+}
+
+#[test]
+#[should_panic(expected = "its right edge has moved")]
+fn the_left_handle_of_a_shape_that_rests_on_its_bound_leaves_its_right_edge() {
+    let mut desk = Desk::boxes(&[(0, 0), (150, 0)], &["B.x >= A.right + 50"]);
+    desk.select(&["B"]);
+    desk.drag_handle(json!(["low", "middle"]), [-30.0, 0.0], false);
+    assert_eq!(desk.mm(["B.x", "B.w"]), [150.0, 100.0], "its right edge has moved");
+}
+
+#[test]
+#[should_panic(expected = "its fix has failed")]
+fn the_card_about_a_locked_shape_of_a_row_has_a_fix_that_works() {
+    let mut desk = Desk::boxes(&[(0, 0), (300, 0), (600, 0), (900, 0)], &[]);
+    assert!(desk.constrain(&["A", "B", "C", "D"], "distribute-across") && desk.constrain(&["C"], "lock"));
+    assert!(!desk.define("C.x := 3500"));
+    assert_eq!(desk.call("fix", json!({"index": 0})), true, "its fix has failed: {}", desk.problem());
+}
