@@ -264,3 +264,11 @@ scenario("a drawing waits for unsaved shapes, which it could cover", {}, async (
   await ann.press("Escape");
   await ann.setOnline(true);
 });
+
+scenario("an export's settings outlast a change of format", { layout, people: 1 }, async ({ ann }) => {
+  await ann.choose("export");
+  await ann.the("export-format").selectOption("bom");
+  await ann.the("export-by").fill("system");
+  await ann.the("export-format").selectOption("cuts");
+  assert.equal(await ann.the("export-by").inputValue(), "system");
+});

@@ -183,3 +183,31 @@ scenario(
     await becomes(() => ann.the("losses-open").isHidden(), true);
   },
 );
+
+scenario("what a site's return leaves stale is cleared", { layout, people: 3 }, async (scene) => {
+  const { ann, cat, cluster, openTab } = scene;
+  cluster.cut(["c", "a"], ["a", "c"], ["c", "b"], ["b", "c"]);
+  await cat.is("cut-off");
+  await cat.move("C", [50, 0]);
+  await ann.choose("releases");
+  await ann.enter("release-name", "rev-A");
+  await ann.says("release-make", /^Release without site c$/);
+  await ann.the("release-make").click();
+  await ann.the("release-without").waitFor();
+  await ann.press("Escape");
+  await ann.choose("export");
+  await ann.the("export-go").click();
+  await ann.says("export-go", /^Export without site c$/);
+
+  cluster.cut();
+  await ann.says("losses-open", /1 release affected/);
+  await ann.sync();
+  const [file] = await Promise.all([ann.page.waitForEvent("download"), ann.the("export-go").click()]);
+  assert.doesNotMatch(readFileSync(await file.path(), "utf8"), /without site c/);
+
+  const other = await openTab(0);
+  await other.says("losses-open", /1 release affected/);
+  await ann.the("losses-open").click();
+  await ann.the("losses-dismiss").click();
+  for (const tab of [ann, other]) await becomes(() => tab.the("losses-open").isHidden(), true);
+});

@@ -253,3 +253,30 @@ scenario(
     await ann.says("problem", /rejected: it closes a loop/);
   },
 );
+
+scenario("an offline tab's edit is sent from another tab", { layout }, async ({ ann, bob, openTab }) => {
+  const other = await openTab(0);
+  await other.setOnline(false);
+  await other.move("A", [50, 0]);
+  await other.stored();
+  await ann.says("status", /\d+ unsaved edits? from another tab/);
+  await ann.the("status").click();
+  await ann.says("send-left", /Go online and reload/);
+  await Promise.all([ann.page.waitForEvent("load"), ann.the("send-left").click()]);
+  await bob.has({ "A.x": 500 });
+  await ann.opened();
+  await ann.says("status", /^Saved/);
+});
+
+scenario("a drag on a branch is not called saved before its drop", { layout, people: 1 }, async ({ ann }) => {
+  await ann.choose("branches");
+  await ann.enter("branch-name", "aft");
+  await ann.the("branch-bar").waitFor();
+  await ann.sync();
+  await ann.is("saved");
+  await ann.drag("A", [0, 100], async () => {
+    await becomes(async () => (await ann.latest("status")).volatile, true);
+    await ann.is("saving");
+  });
+  await ann.is("saved");
+});

@@ -357,3 +357,21 @@ scenario(
     }
   },
 );
+
+scenario(
+  "undo outlasts a visit to a branch",
+  { layout: [box("A", 450, 150)], people: 1 },
+  async ({ ann }) => {
+    await ann.move("A", [50, 0]);
+    await ann.choose("branches");
+    await ann.enter("branch-name", "aft");
+    await ann.the("branch-bar").waitFor();
+    await ann.move("A", [0, 50]);
+    await ann.has({ "A.x": 500, "A.y": 200 });
+    await ann.the("branch-leave").click();
+    await ann.has({ "A.y": 150 });
+    await ann.the("canvas").focus();
+    await ann.undo();
+    await ann.has({ "A.x": 450, "A.y": 150 });
+  },
+);

@@ -234,6 +234,12 @@ impl Threads {
         found
     }
 
+    /// The shapes that have a thread with a wanted post in it.
+    pub fn shapes_with(&self, layout: &Layout, is_wanted: impl Fn(Id) -> bool) -> Vec<Id> {
+        let wanted = self.all.values().filter(|it| it.posts.iter().any(|&post| is_wanted(post)));
+        wanted.filter_map(|it| Some(it.anchor.shape(layout)?.id())).collect()
+    }
+
     /// Where a thread is now, in millimetres, and how many comments it has.
     pub fn pin(&self, layout: &Layout, thread: &str) -> Option<([f64; 2], usize)> {
         let held = self.all.get(thread)?;

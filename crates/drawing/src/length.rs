@@ -36,7 +36,26 @@ pub fn parse_length(typed: &str) -> Result<i64, String> {
 
 /// Reads an equation that is typed into the editor, whose lengths may be typed as anywhere else in it.
 pub fn parse_equation(typed: &str) -> Result<String, String> {
-    plain_equation(typed.trim(), parse_number)
+    plain_equation(&with_plain_signs(typed.trim()), parse_number)
+}
+
+/// The same equation with the keyboard's signs for `−`, `×` and `÷`, except within quotes.
+fn with_plain_signs(typed: &str) -> String {
+    let (mut quote, mut is_escaped) = (None, false);
+    let plain = |char| {
+        match (quote, char) {
+            _ if std::mem::take(&mut is_escaped) => {}
+            (None, '−') => return '-',
+            (None, '×') => return '*',
+            (None, '÷') => return '/',
+            (None, '"' | '\'') => quote = Some(char),
+            (Some('"'), '\\') => is_escaped = true,
+            (Some(open), _) if open == char => quote = None,
+            _ => {}
+        }
+        char
+    };
+    typed.chars().map(plain).collect()
 }
 
 /// A number that is typed into the editor, as digits with a decimal point, unrounded.

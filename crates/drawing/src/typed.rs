@@ -78,6 +78,21 @@ impl Typed {
         length.filter(is_meant).map_or_else(|| Value::Text(text.into()), Value::Number)
     }
 
+    /// Whether a shape's attribute is a text that nothing reads, so that a number can take its place.
+    pub fn is_loose_text(&self, shape: ShapeView) -> bool {
+        is_own_text(&self.name).is_none()
+            && shape.attribute(&self.name).is_some_and(|it| it.field().is_text() && !it.is_named())
+    }
+
+    /// Whether a length that is typed over such a text is one: it has its unit, or is plain and the name has held numbers.
+    fn is_number_again(&self, shape: Option<ShapeView>, text: &str, length: i64) -> bool {
+        shape.filter(|&it| self.is_loose_text(it)).is_some_and(|shape| {
+            let (text, layout) = (tidied(text), shape.layout());
+            text.ends_with("mm")
+                || layout.has_had_numbers(&self.name) && unmarked(&format_mm(length)) == unmarked(&text)
+        })
+    }
+
     /// The same in a file, where an attribute that no shape has yet is text.
     pub fn value_in_file(&self, shape: Option<ShapeView>, text: &str, length: Option<i64>) -> Value {
         self.value(shape, text, length.filter(|_| self.holds_number(shape) == Some(true)))
@@ -94,7 +109,11 @@ impl Typed {
         let is_ambiguous = read_length(text, '.') == Err(Unread::Ambiguous);
         let is_length = fixed.map_or(text.trim().ends_with("mm"), |is_text| !is_text);
         let length = if is_length && (is_own || is_ambiguous) { Some(length?) } else { length.ok() };
-        match self.value(shape, text, length) {
+        let value = match length.filter(|&it| self.is_number_again(shape, text, it)) {
+            Some(length) => Value::Number(length),
+            None => self.value(shape, text, length),
+        };
+        match value {
             Value::Text(text) if self.needs_number(shape) => Err(format!(
                 "“{text:.40}” is not a length{}, and {} holds a number{}",
                 if length.is_some() { " that keeps all its digits" } else { "" },
@@ -126,6 +145,11 @@ fn has_fourth_decimal(number: &str) -> bool {
     number
         .rsplit_once(['.', ','])
         .is_some_and(|(_, it)| it.len() > 3 && it.bytes().all(|it| it.is_ascii_digit()))
+}
+
+/// Whether Loft itself reads an attribute.
+pub fn is_own(name: &str) -> bool {
+    is_own_text(name).is_some()
 }
 
 /// Whether an attribute holds text, if it is one that Loft itself reads.

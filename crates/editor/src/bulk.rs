@@ -103,7 +103,9 @@ fn writes(
         if !is_left_out {
             let named = |cause| if is_standard { cause } else { format!("for {}, {cause}", shape.name()) };
             let value = meant.value_in_form(Some(shape), typed).map_err(named)?;
-            let number = number.clone().filter(|_| meant.fixed_as_text(Some(shape)).is_none());
+            let number = number
+                .clone()
+                .filter(|_| meant.fixed_as_text(Some(shape)).is_none() || meant.is_loose_text(shape));
             writes.push((term(shape, field), number.unwrap_or(value)));
         }
     }

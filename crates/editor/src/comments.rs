@@ -153,8 +153,11 @@ impl Editor {
         let (layout, random) = (host.layout(), self.comments.random);
         let checked = people.map_or(Ok(()), |people| act.check_mentions(people));
         let planned = checked.and_then(|()| self.comments.threads(layout).request(layout, user, act, random));
-        match planned.and_then(|(request, thread)| host.edit(&request).map(|_| thread)) {
-            Ok(thread) => Acted::Thread(thread),
+        match planned.and_then(|(request, thread)| host.edit(&request).map(|writer| (writer, thread))) {
+            Ok((writer, thread)) => {
+                self.note_writer(writer);
+                Acted::Thread(thread)
+            }
             Err(refusal) => Acted::Refusal(Problem::sentence_of(&refusal)),
         }
     }

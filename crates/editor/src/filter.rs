@@ -3,7 +3,8 @@
 //! Any edit may change what matches, by a ripple too. So after one the answer is renewed a slice at a time, in a round
 //! that goes on from wherever the last one was. What is drawn and what can be picked both go by that one answer.
 
-use loft_layout::Layout;
+use loft_layout::{Layout, Reading};
+use loft_piping::spec::ROW_KIND;
 use loft_query::{Matcher, Query, QueryError, census, choosing, chosen};
 use serde::{Deserialize, Serialize};
 
@@ -104,9 +105,13 @@ impl Filter {
     fn renew(&mut self, layout: &Layout, most: usize) -> bool {
         let Some(query) = self.query.as_ref().filter(|_| self.stale > 0) else { return false };
         let (mut matcher, mut has_changed) = (Matcher::new(query, layout), false);
+        // The rows of a specification are not drawn, and cannot be selected.
+        let is_row =
+            layout.reads(Reading::Specs).then(|| format!("kind = {ROW_KIND}").parse().expect("a query"));
+        let mut rows = is_row.as_ref().map(|it| Matcher::new(it, layout));
         for _ in 0..most.min(self.stale) {
             let index = self.next % self.blocks.len();
-            let block = matcher.block(index as u32);
+            let block = matcher.block(index as u32) & !rows.as_mut().map_or(0, |it| it.block(index as u32));
             has_changed |= std::mem::replace(&mut self.blocks[index], block) != block;
             (self.next, self.stale) = (index + 1, self.stale - 1);
         }

@@ -79,6 +79,8 @@ pub struct Editor {
     hovered: Option<Id>,
     drag: Option<gesture::Drag>,
     history: history::History,
+    /// The steps on the live layout, while its user is on a branch.
+    live_history: Option<history::History>,
     typing: typing::Typing,
     names: names::Names,
     /// The writers that this editor's edits have had.
@@ -104,6 +106,7 @@ impl Editor {
             hovered: None,
             drag: None,
             history: history::History::default(),
+            live_history: None,
             typing: typing::Typing::default(),
             names: names::Names::new(seed),
             writers: Vec::new(),
@@ -149,6 +152,18 @@ impl Editor {
     pub fn layout_replaced(&mut self, layout: &loft_layout::Layout) {
         self.scene.outdate();
         self.layout_changed(layout);
+    }
+
+    /// Says that its user has left the live layout, whose steps are kept for their return.
+    pub fn leave_live(&mut self) {
+        self.end_drag();
+        self.live_history = Some(self.history.clear());
+    }
+
+    /// Says that they are back, after [starting afresh](Self::start_afresh). Unless they chose to be, an undo would be
+    /// meant for the branch, so the steps are dropped.
+    pub fn return_to_live(&mut self, is_chosen: bool) {
+        self.live_history.take().filter(|_| is_chosen).into_iter().for_each(|it| self.history.resume(it));
     }
 
     /// Says that its user has gone to a branch, or back. Nothing that was selected, begun or done before counts there.

@@ -1,17 +1,23 @@
 //! Finding shapes by words or by a query, and completing equations.
 
-use loft_layout::{Layout, ShapeView, attribute_name};
-use loft_query::{Matcher, Query, fold};
+use std::collections::BTreeSet;
+
+use loft_layout::{Layout, ShapeView, attribute_name, format_mm};
+use loft_piping::{HEIGHTS, OFFSETS};
+use loft_query::{Matcher, Query, fold, quoted};
 use serde::Serialize;
 
 use crate::Editor;
 use crate::figure::{Figure, Symbol, text};
 use crate::geometry::Rect;
+use crate::length::parse_length;
 use crate::panel::shown;
+use crate::typed::is_own;
 
 const PAGE_SHAPES: usize = 100;
 /// Whoever types one of these means a query.
 const QUERY_SIGNS: [char; 6] = ['=', '<', '>', '~', '(', '"'];
+const QUOTES: [char; 3] = ['"', '“', '”'];
 const MOST_COMPLETIONS: usize = 8;
 
 #[derive(Serialize)]
@@ -81,6 +87,27 @@ pub fn matching(layout: &Layout, query: &Query) -> Vec<u32> {
     Matcher::new(query, layout).slots().collect()
 }
 
+/// What is inside one pair of quotes, or else the whole.
+fn unquoted(typed: &str) -> &str {
+    let inner = typed.strip_prefix(QUOTES).and_then(|it| it.strip_suffix(QUOTES));
+    inner.filter(|it| !it.is_empty() && !it.contains(QUOTES)).unwrap_or(typed)
+}
+
+/// The query for the shapes that mention some words, or that somebody has given the number which those are.
+fn showing(layout: &Layout, words: &str) -> Query {
+    let (mentioning, number) = (Query::mentioning(words), parse_length(words));
+    let Ok(number) = number else { return mentioning };
+    let is_given = |name: &&str| layout.has_had_numbers(name) && !is_own(name) && !is_loft_name(name);
+    let names = BTreeSet::from_iter(layout.further_names().filter(is_given));
+    let having = names.into_iter().map(|name| format!(" or {} = {}", quoted(name), format_mm(number)));
+    format!("{mentioning}{}", String::from_iter(having)).parse().unwrap_or(mentioning)
+}
+
+/// Whether a number is a height, an offset or a specification's.
+fn is_loft_name(name: &str) -> bool {
+    HEIGHTS.contains(&name) || OFFSETS.contains(&name) || name.starts_with("spec_")
+}
+
 /// A page of the shapes that match, after the first `skip`. What was typed is a query if it reads as one whose names the
 /// layout has, so that the label “valve in tank” is still found. Otherwise it is words, and the best fits come first.
 pub fn search(layout: &Layout, typed: &str, skip: usize) -> Matches {
@@ -91,7 +118,8 @@ pub fn search(layout: &Layout, typed: &str, skip: usize) -> Matches {
     let (query, slots, note) = match read.map(|query| (query.doubt(layout), query)) {
         Ok((None, query)) => (query.to_string(), matching(layout, &query), None),
         doubted => {
-            let (query, mut words) = (Query::mentioning(typed.trim()), Words::new(typed));
+            let sought = unquoted(typed.trim());
+            let (query, mut words) = (showing(layout, sought), Words::new(sought));
             let mut slots = matching(layout, &query);
             slots.sort_by_cached_key(|&slot| {
                 let shape = layout.shape_at(slot).expect("it has matched");
@@ -104,7 +132,7 @@ pub fn search(layout: &Layout, typed: &str, skip: usize) -> Matches {
                 Ok((doubt, query)) if slots.is_empty() => {
                     (query.to_string(), matching(layout, &query), doubt)
                 }
-                Err(error) if slots.is_empty() && typed.contains(QUERY_SIGNS) => {
+                Err(error) if slots.is_empty() && sought.contains(QUERY_SIGNS) => {
                     (query.to_string(), slots, Some(error.to_string()))
                 }
                 _ => (query.to_string(), slots, None),

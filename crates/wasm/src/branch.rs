@@ -81,13 +81,20 @@ impl Session {
     }
 
     fn go_to_branch(&mut self, name: Option<&str>) -> Result<(), Refusal> {
-        if self.ending().is_none() {
+        let (was_live, is_chosen) = (self.copy.copy.branch().is_none(), self.ending().is_none());
+        if is_chosen {
             self.post_step();
         }
         self.copy.copy.go_to_branch(self.copy.now_us, name)?;
         self.branches.generation = self.copy.copy.branch().map(View::generation);
         self.branches.moves += 1;
+        if was_live {
+            self.editor.leave_live();
+        }
         self.editor.start_afresh(self.copy.layout());
+        if name.is_none() {
+            self.editor.return_to_live(is_chosen);
+        }
         self.branches.news.push(json!({"type": "changed"}));
         Ok(())
     }

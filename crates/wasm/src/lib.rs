@@ -219,10 +219,12 @@ impl Session {
         }
     }
 
-    /// How many shapes and constraints there are, and how many own edits are unsaved, and set aside.
+    /// How many shapes and constraints there are, how many own edits are unsaved and set aside, and 1 if a
+    /// branch has a step that is no edit yet.
     pub fn counts(&self) -> Vec<u32> {
         let (copy, layout) = (&self.copy.copy, self.copy.layout());
-        [layout.shape_count(), layout.constraint_count(), copy.unsaved(), copy.edits_aside()]
+        let open = usize::from(copy.branch().is_some_and(|it| it.has_open_step()));
+        [layout.shape_count(), layout.constraint_count(), copy.unsaved(), copy.edits_aside(), open]
             .map(|count| count as u32)
             .into()
     }

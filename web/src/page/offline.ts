@@ -46,6 +46,11 @@ export class Offline {
     this.leave();
   }
 
+  /** Whether another tab is offline by choice, or was when it was killed. */
+  get isChosenElsewhere(): boolean {
+    return this.marks().some((mark) => mark !== this.mark);
+  }
+
   private get isChosen(): boolean {
     return sessionStorage.getItem(this.prefix) !== null;
   }

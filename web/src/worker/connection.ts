@@ -289,9 +289,11 @@ export class Connection {
   }
 
   private status(): Status {
-    const [shapes, constraints, unsaved, aside] = this.session.counts();
+    const [shapes, constraints, made, aside, open] = this.session.counts();
+    // A drag on a branch becomes an edit only at its drop.
+    const unsaved = made + open;
     const lost = this.server === null && performance.now() - this.lostAt > OFFLINE_AFTER_MS;
-    this.wasSaving = unsaved > 0 || this.session.hasOwnToKeep();
+    this.wasSaving = made > 0 || this.session.hasOwnToKeep();
     if (unsaved > 0 || this.keeping.lacksOwn) this.unsavedAt = performance.now();
     let state: Status["state"] = performance.now() - this.unsavedAt < SAVING_MS ? "saving" : "saved";
     if (this.refused) state = "refused";
@@ -302,7 +304,7 @@ export class Connection {
     else if (this.cutOff) state = "cut-off";
     const canStore =
       (this.start.readOnly && !this.start.canComment) || (this.store !== null && !this.storeFailed);
-    const volatile = unsaved > 0 && (this.storing || !canStore);
+    const volatile = open > 0 || (unsaved > 0 && (this.storing || !canStore));
     const { name: node = null, origin = null } = this.server === null ? {} : this.nodes.known[this.server];
     const { paused, cause, elsewhere, withheld } = this;
     return {

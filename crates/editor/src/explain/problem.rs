@@ -363,6 +363,7 @@ impl Editor {
     /// Takes the verdict on one of this person's definitions.
     pub fn hear(&mut self, verdict: &Verdict) {
         self.history.hear(verdict);
+        self.live_history.iter_mut().for_each(|it| it.hear(verdict));
         self.focus.invalidate();
     }
 

@@ -46,6 +46,9 @@ impl Editor {
     pub(crate) fn tying(&self, layout: &Layout, end: EndView, formula: Rule) -> Option<(String, Vec<Tie>)> {
         let (own, figure) = (end.shape(), Figure::of(layout, end.shape()));
         let Some(last) = end.is_last() else {
+            if let Some(riser) = self.riser_under(layout, own).filter(|it| end.touches(it.pipe)) {
+                return Some((riser.pipe.name().into(), riser.ties(&own.name())));
+            }
             let seat =
                 self.seat_under(layout, [own; 2], |_| true).ok()?.filter(|seat| end.touches(seat.pipe))?;
             return Some((seat.pipe.name().into(), seat.taking(layout, own, formula)));

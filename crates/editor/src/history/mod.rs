@@ -108,9 +108,14 @@ impl History {
         }
     }
 
-    /// Forgets every step. Later gestures still get new numbers.
-    pub fn clear(&mut self) {
-        *self = Self { serial: self.serial, ..Self::default() };
+    /// Gives up every step. Later gestures still get new numbers.
+    pub fn clear(&mut self) -> Self {
+        std::mem::replace(self, Self { serial: self.serial, ..Self::default() })
+    }
+
+    /// Goes on with steps that it gave up.
+    pub fn resume(&mut self, earlier: Self) {
+        *self = Self { serial: self.serial, ..earlier };
     }
 
     /// Opens a step for a drag.

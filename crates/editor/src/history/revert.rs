@@ -3,7 +3,7 @@
 //! | the step | is taken back unless |
 //! |---|---|
 //! | changed a value | the value is no longer the one that it left, or a colleague has since typed, tied or locked it |
-//! | made a shape | the shape is no longer as it was made, or something else names it |
+//! | made a shape | the shape is no longer as it was made, or something else names it, as a colleague's comment does |
 //! | defined a constraint or a check | it is gone, says something else, or ties a shape that has to stay |
 //! | deleted a shape | somebody has brought it back |
 //! | removed a constraint or a check | a colleague removed it too, one of its shapes is gone, or it would pull back something that has moved since |
@@ -32,6 +32,7 @@ pub enum Deed {
     Locked,
     Deleted,
     Removed,
+    Discussed,
 }
 
 /// The edit that is proposed. It names things by the ids that they have now, or that it gives them.
@@ -63,6 +64,8 @@ pub struct Held {
     pub attributes: FxHashSet<String>,
     /// The constraints and checks that are refused.
     pub ties: FxHashSet<Id>,
+    /// The shapes that colleagues have since commented on.
+    pub discussed: FxHashSet<Id>,
 }
 
 /// A step, and the layout in which it is to be taken back.
@@ -238,6 +241,9 @@ impl<'a> Planner<'a> {
             if self.is_changed(shape, made) || tied.any(|it| !ties.contains(&it)) {
                 self.spared.insert(shape.id());
                 self.leave(&shape.name(), Deed::Changed);
+            } else if self.held.discussed.contains(&shape.id()) {
+                self.spared.insert(shape.id());
+                self.leave(&shape.name(), Deed::Discussed);
             } else {
                 self.reversal.doomed.insert(shape.id());
             }

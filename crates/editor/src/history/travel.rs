@@ -164,6 +164,7 @@ fn deeds(left: &[(String, Deed)]) -> String {
         (Deed::Locked, "locked"),
         (Deed::Deleted, "deleted"),
         (Deed::Removed, "removed"),
+        (Deed::Discussed, "commented on"),
     ];
     let done = all.into_iter().filter(|(deed, _)| left.iter().any(|(_, it)| it == deed));
     done.map(|(_, word)| word).collect::<Vec<_>>().join(" or ")

@@ -191,8 +191,16 @@ impl Editor {
     }
 
     /// The edit that takes back as much of a step as can be, which may be empty, and what it leaves out.
-    pub(super) fn reverse(&self, host: &mut impl Host, step: &Step) -> Result<(Request, Reversal), Refusal> {
+    pub(super) fn reverse(
+        &mut self,
+        host: &mut impl Host,
+        step: &Step,
+    ) -> Result<(Request, Reversal), Refusal> {
         let (mut held, mut may_be_exact, mut stranded) = (Held::default(), true, Vec::<String>::new());
+        if !step.created.is_empty() {
+            let is_news = |post| step.is_news(host.layout(), &self.writers, post);
+            held.discussed.extend(self.comments.threads(host.layout()).shapes_with(host.layout(), is_news));
+        }
         let forerunners = self.history.known.gone_since(host.layout(), step);
         loop {
             let case = self.case(host, step, &forerunners);

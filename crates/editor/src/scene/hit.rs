@@ -1,6 +1,7 @@
 //! Finding shapes by point and by area.
 
 use loft_layout::{Layout, ShapeView};
+use loft_piping::{Run, ShapePiping};
 
 use crate::Editor;
 use crate::figure::{Figure, figures};
@@ -10,6 +11,10 @@ use crate::geometry::{Point, Rect};
 const HIT_PX: f64 = 4.0;
 /// The index does not know pipes' thickness, so it is searched this much further.
 const WIDEST_BORE: i64 = 1_000_000;
+
+fn top_of(pipe: ShapeView) -> Option<i64> {
+    pipe.run().filter(|it| it.is_riser()).map(|Run([start, end])| start[2].max(end[2]))
+}
 
 impl Editor {
     /// The shapes within `margin` of a point that are not hidden.
@@ -61,6 +66,8 @@ impl Editor {
                 !self.filter.matches(shape.slot()),
                 size(figure) << u8::from(outside),
                 figure.distance(point),
+                // Of risers over each other, the upper one is in view.
+                std::cmp::Reverse((figure.from == figure.to).then(|| top_of(*shape))),
                 std::cmp::Reverse(shape.id()),
             )
         });

@@ -605,3 +605,27 @@ fn a_follower_that_is_back_at_an_old_write_is_nobodys_later_work() {
         assert_eq!((ana.run(way), ana.mm(["A.x", "A.y", "C.x"])), (Json::Null, places));
     }
 }
+
+#[test]
+fn undo_leaves_a_new_shape_that_a_colleague_has_commented_on() {
+    for is_own in [true, false] {
+        let mut ana = Desk::boxes(&[(0, 0)], &[]);
+        let mut ben = ana.colleague();
+        ana.select(&["A"]);
+        ana.run("duplicate");
+        let act = json!({"op": "start", "on": {"shape": ana.selected()[0]}, "text": "Keep this"});
+        ana.exchange(&mut ben);
+        let user = json!({"name": "ben", "isAdministrator": false});
+        let acted =
+            if is_own { &mut ana } else { &mut ben }.call("comment", json!({"user": user, "act": act}));
+        assert!(acted["thread"].is_string(), "{acted}");
+        ana.exchange(&mut ben);
+        let said = ana.run("undo");
+        assert_eq!(
+            said.as_str().is_some_and(|it| it.contains("a colleague has commented on")),
+            !is_own,
+            "{said}"
+        );
+        assert_eq!(ana.host.layout.shape_count(), if is_own { 1 } else { 2 });
+    }
+}

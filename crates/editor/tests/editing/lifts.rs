@@ -161,3 +161,28 @@ fn undoing_a_height_leaves_it_while_a_colleagues_pipe_is_joined_there() {
         assert_eq!(ana.heights(), [[0, 0]; 3]);
     }
 }
+
+#[test]
+fn a_fitting_that_lies_in_a_riser_can_be_tied_there() {
+    let (mut desk, [_, riser, _]) = step_up();
+    desk.edit(json!({"op": "create", "shape": "V", "kind": "valve", "x": 1970, "y": -20, "w": 60, "h": 40, "z": 750}));
+    assert_eq!(desk.call("tieEnd", json!({"attribute": "V.sits_open"})), true);
+    desk.drag(&[&riser], [300.0, 200.0]);
+    assert_eq!((desk.of("V", ["cx", "cy", "z"]), desk.troubles()), ([2300.0, 200.0, 750.0], vec![]));
+}
+
+#[test]
+fn a_click_finds_the_upper_of_two_risers() {
+    let riser = |name, [z1, z2]: [i64; 2]| {
+        json!({"shape": name, "kind": "pipe", "bore": 50, "z1": z1, "z2": z2}).to_string()
+    };
+    let mut desk = Desk::new(&[&riser("upper", [3000, 2000]), &riser("lower", [0, 1000])]);
+    assert_eq!(desk.call("hover", json!({"at": [0, 0]}))["name"], "upper");
+}
+
+#[test]
+fn a_filter_counts_no_rows_of_a_specification() {
+    let mut desk = Desk::with_specified_pipe();
+    desk.call("setFilter", json!({"query": "system != fuel", "rest": "dim"}));
+    assert_eq!(desk.run("filter")["matches"], 1);
+}

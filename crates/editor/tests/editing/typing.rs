@@ -216,3 +216,30 @@ fn setting_all_gives_every_shape_one_value_which_a_query_finds() {
         assert_eq!(desk.call("search", json!({"query": "wall > 3"}))["total"], 2, "{first}");
     }
 }
+
+#[test]
+fn a_number_can_be_typed_over_the_text_that_replaced_it_and_is_found() {
+    let mut desk = Desk::boxes(&[(0, 0), (316, 0)], &[]);
+    assert!(add(&mut desk, "A", "material", "316") && desk.set("A", "material", "316L"));
+    assert!(desk.set("A", "material", "0316") && desk.text("A.material") == "0316");
+    assert!(desk.set("A", "material", "316"));
+    assert_eq!(desk.mm(["A.material"]), [316.0]);
+    let found = desk.call("search", json!({"query": "316"}));
+    assert_eq!((&found["total"], &found["found"][0]["name"]), (&json!(1), &json!("A")));
+
+    assert!(add(&mut desk, "A", "code", "x") && desk.set("A", "code", "4711"));
+    assert_eq!(desk.text("A.code"), "4711");
+    assert!(add(&mut desk, "A", "wall", "thin"));
+    set_all(&mut desk, "wall", "50 mm");
+    assert_eq!(desk.mm(["A.wall", "B.wall"]), [50.0; 2]);
+}
+
+#[test]
+fn typeset_signs_and_quoted_words_are_read() {
+    let mut desk = Desk::boxes(&[(0, 0), (300, 0)], &[]);
+    assert!(desk.define("B.x = A.w × 6 ÷ 2 − 50") && desk.define(r#"B.label := "2 × \"3 − 1\"""#));
+    assert_eq!((desk.mm(["B.x"]), desk.text("B.label")), ([250.0], "2 × \"3 − 1\"".into()));
+    for query in ["\"3 − 1\"", "“2 ×”"] {
+        assert_eq!(desk.call("search", json!({"query": query}))["total"], 1, "{query}");
+    }
+}

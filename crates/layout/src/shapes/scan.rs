@@ -90,6 +90,11 @@ impl Layout {
         self.shapes.fields.values().filter(|field| !field.is_hidden()).map(Field::name)
     }
 
+    /// Whether some shape holds a number under a further name, even one that a text has replaced.
+    pub fn has_had_numbers(&self, name: &str) -> bool {
+        self.shapes.further_slot(name, false).is_some()
+    }
+
     /// Those further attributes with a wanted name that some shape shows now. It reads shapes until it has met each.
     pub fn further_fields(&self, is_wanted: impl Fn(&str) -> bool) -> Vec<&Field> {
         let shows = |shape, field| self.attr(shape, field).is_some_and(|attr| !self.is_absent(attr));

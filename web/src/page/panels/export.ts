@@ -13,7 +13,7 @@ import { request, sentence } from "../server";
 import { latest } from "../worker";
 import { openSheet } from "./dialog";
 import { numberBox, numberIn } from "./number";
-import { siteNames, waitForSites } from "./sites";
+import { absentSites, siteNames, waitForSites } from "./sites";
 import { toast } from "./toasts";
 
 const FORMATS = {
@@ -50,10 +50,11 @@ export function showExport(path = "export", release?: string): void {
     ...Object.entries(FORMATS).map(option),
   );
   const settings = h("div", { class: "fields", hidden: true });
+  const fields = SETTINGS.map(({ name, label, placeholder }) =>
+    h("label", {}, label, h("input", { type: "text", name, placeholder, testid: `export-${name}` })),
+  );
   const showSettings = () => {
-    const field = ({ name, label, placeholder }: Setting) =>
-      h("label", {}, label, h("input", { type: "text", name, placeholder, testid: `export-${name}` }));
-    settings.replaceChildren(...SETTINGS.filter((it) => it.formats.includes(format.value)).map(field));
+    settings.replaceChildren(...fields.filter((_, at) => SETTINGS[at].formats.includes(format.value)));
     settings.hidden = settings.childElementCount === 0;
   };
   const corners = CORNERS.map((corner) => numberBox(`export-${corner.toLowerCase()}`));
@@ -95,6 +96,9 @@ export function showExport(path = "export", release?: string): void {
       query.set("region", (await Promise.all(corners.map(numberIn))).join());
     if (where && filtered.checked) query.set("where", where);
     say("Writing the file…", "note busy");
+    // A site may have come back while the dialog was open.
+    const absent = without.length > 0 ? await absentSites() : [];
+    if (without.some((site) => !absent.includes(site))) [without, go.textContent] = [[], "Export"];
     const sites = waits && latest.status?.state !== "refused" && (await waitForSites(without));
     if (sites && sites.absent.length > 0) {
       [without, go.textContent] = [sites.absent, `Export without ${siteNames(sites.absent)}`];

@@ -15,7 +15,7 @@ import { ask, on, send } from "../worker";
 import { openBranch } from "./branches";
 import { button } from "./dialog";
 import { mendButton } from "./freezes";
-import { lookForReturns, onReturns, returnRows } from "./returns";
+import { dismissReturns, lookForReturns, onReturns, returnRows } from "./returns";
 import { toast } from "./toasts";
 
 const LISTED = 50;
@@ -77,6 +77,7 @@ export function inbox(scope: string): [HTMLElement, HTMLElement] {
   const dismissAll = () => {
     stored.dismiss(stored.reports());
     mentions.dismissAll();
+    dismissReturns();
     if (canEdit()) send("dismiss", null);
   };
   const header = h(

@@ -1,5 +1,6 @@
 /** The inbox's word on what a site's return has changed of the user's releases. */
 
+import { layout } from "../address";
 import { fill, h } from "../dom";
 import { postJson, requestJson, sentence } from "../server";
 import { showComparison } from "./comparison";
@@ -12,12 +13,19 @@ const LOOK_MS = 3000;
 type Entry = { release: string; message: string; entries: string[] };
 
 export const returnRows = h("ol");
-let [timer, known, changed] = [0, [] as string[], () => {}];
+let [timer, known, shown, changed] = [0, [] as string[], [] as Entry[], () => {}];
+const dismissals = new BroadcastChannel(`${layout}/returns`);
+dismissals.onmessage = () => void lookForReturns();
 
-async function dismiss({ entries }: Entry): Promise<void> {
+export function dismissReturns(): void {
+  if (shown.length > 0) void dismiss({ entries: shown.flatMap((it) => it.entries) });
+}
+
+async function dismiss({ entries }: Pick<Entry, "entries">): Promise<void> {
   try {
     const { draft } = await postJson<{ draft: string }>("inbox/dismiss", { entries });
     await postJson("edits", { draft });
+    dismissals.postMessage(null);
     await lookForReturns();
   } catch (error) {
     toast({ key: "return", tone: "warning", text: sentence(error) });
@@ -47,7 +55,7 @@ export async function lookForReturns(isNews = false): Promise<void> {
   if (!answer || String(names) === String(known)) return;
   for (const { message } of answer.entries.filter((it) => isNews && !known.includes(it.release)))
     toast({ key: "return", tone: "warning", text: sentence(message) });
-  known = names;
+  [known, shown] = [names, answer.entries];
   fill(returnRows, ...answer.entries.map(row));
   changed();
 }

@@ -14,7 +14,7 @@ export function isSynced(): Promise<boolean> {
 }
 
 /** The sites that this tab's server could do without, since it cannot reach them. */
-async function absentSites(): Promise<string[]> {
+export async function absentSites(): Promise<string[]> {
   type Status = { server?: { absent?: string[]; can_do_without?: boolean } | null };
   const status = await requestJson<Status>("status").catch(() => null);
   return (status?.server?.can_do_without && status.server.absent) || [];

@@ -54,7 +54,7 @@ function summary(status: Status, isWaiting: boolean): string {
   return parts.filter(Boolean).join(" · ");
 }
 
-function explanation(status: Status): string {
+function explanation(status: Status, offline: Offline): string {
   const { state, paused, cause, canStore, elsewhere } = status;
   const kept = canStore ? "Your unsaved edits are kept in this browser." : NOT_KEPT;
   const meanwhile = canStore
@@ -76,8 +76,13 @@ function explanation(status: Status): string {
   }
   if (!canEdit()) return "Colleagues’ edits show here as they are saved.";
   if (elsewhere > 0) {
-    return `Another tab left ${count(elsewhere, "unsaved edit")} in this browser. Reload this tab to send that work.`;
+    const edits = count(elsewhere, "unsaved edit");
+    return offline.isChosenElsewhere
+      ? `Another tab has ${edits} in this browser, and was told to work offline. Going online sends that work.`
+      : `Another tab left ${edits} in this browser. Reload this tab to send that work.`;
   }
+  if (status.aside > 0)
+    return `${count(status.aside, "edit")} set aside: no server in reach can take that work until every site has been heard from. ${kept}`;
   return state === "saving"
     ? "Your latest edits are on their way. They are saved once most of this site’s servers have them on disk."
     : "All your edits of this layout are saved: most of this site’s servers have them on disk.";
@@ -135,10 +140,13 @@ export function status(here: Node, nodes: Node[], offline: Offline, keep: Child)
   const closing = { popovertarget: "status-menu" };
   const save = action("Download this copy", downloadCopy, { ...closing, testid: "download-copy" });
   const advice = action("What can I do?", showStranded, { ...closing, class: "primary" });
-  const reload = action("Reload", () => keepEdits().then(() => location.reload()), {
-    class: "primary",
-    testid: "send-left",
-  });
+  const sendLeft = async () => {
+    await keepEdits();
+    // Otherwise this tab would join the one that is offline.
+    if (reload.value === "online") offline.end();
+    location.reload();
+  };
+  const reload = action("Reload", sendLeft, { class: "primary", testid: "send-left" }) as HTMLButtonElement;
   const menu = h(
     "div",
     { id: "status-menu", class: "card menu", popover: true },
@@ -148,7 +156,9 @@ export function status(here: Node, nodes: Node[], offline: Offline, keep: Child)
     h("footer", {}, advice, reload, toggle, save),
   );
 
-  const [showLabel, showToggle] = [label, toggle].map((it) => whenChanged(it, (text: string) => [text]));
+  const [showLabel, showToggle, showReload] = [label, toggle, reload].map((it) =>
+    whenChanged(it, (text: string) => [text]),
+  );
   const show = (status: Status) => {
     const { state, unsaved } = status;
     const waiting = status.aside > 0 || (unsaved > 0 && UNSAVED_STATES.includes(state));
@@ -159,10 +169,12 @@ export function status(here: Node, nodes: Node[], offline: Offline, keep: Child)
     const isLeft = status.elsewhere > 0 && state === "saved";
     button.toggleAttribute("data-at-risk", isLeft || status.withheld > 0 || (waiting && !status.canStore));
     reload.hidden = !isLeft;
+    reload.value = isLeft && offline.isChosenElsewhere ? "online" : "";
+    showReload(reload.value ? "Go online and reload" : "Reload");
     button.toggleAttribute("data-others", waitingLayouts().length > 0);
     showLabel(summary(status, waiting));
     showToggle(status.paused ? "Go online" : "Work offline");
-    showDetails([explanation(status), status.node, status.shapes, status.constraints]);
+    showDetails([explanation(status, offline), status.node, status.shapes, status.constraints]);
   };
   on("status", show);
   onWaiting(() => {
