@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 pub use self::rejection::{MAX_NAMED, REJECTIONS_KEPT_US, Rejection};
 pub use self::stored::decode_extended;
 use crate::keeps::Slot;
-use crate::{Field, Id, Priority, Writer};
+use crate::{Field, Id, Priority, Value, Writer};
 
 /// A ruling has an entry for each block of so many ops that has a definition.
 pub(crate) const BLOCK_OPS: u32 = 16;
@@ -100,6 +100,18 @@ impl Verdicts {
         [block_of(id), id.with_part(0)].iter().any(|entry| self.edits.binary_search(entry).is_ok())
     }
 
+    /// Once the names of those responsible have used up some room, each rejection names only the newest, and counts the rest.
+    pub fn limit_blame(&mut self, room_bytes: usize) {
+        let mut size_bytes = 0;
+        for Rejection { with, more, .. } in &mut self.rejected {
+            size_bytes += with.iter().map(|name| 1 + name.len()).sum::<usize>();
+            if size_bytes > room_bytes && with.len() > 1 {
+                *more += with.len() - 1;
+                *with = Vec::from_iter(with.pop());
+            }
+        }
+    }
+
     /// Lists a definition that is later than all so far.
     pub(crate) fn list(&mut self, id: Id) {
         self.edits.extend((self.edits.last() != Some(&block_of(id))).then_some(block_of(id)));
@@ -133,6 +145,14 @@ pub struct Correction {
     pub field: Field,
     /// What its slot holds.
     pub slot: Slot,
+}
+
+impl Correction {
+    /// About what it takes in memory, and no less than in a ruling.
+    pub fn size_bytes(&self) -> usize {
+        let text_bytes = if let Some((_, Value::Text(text))) = &self.slot.keep { text.len() } else { 0 };
+        size_of::<Self>() + self.field.name().len() + text_bytes
+    }
 }
 
 /// One writer's edits in one cut that were older than settlement could go back. They were settled by the last resort.

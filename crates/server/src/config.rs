@@ -91,6 +91,8 @@ pub struct Config {
     pub inline_bytes: usize,
     /// A message to a peer that is larger than this goes in pieces, however much room the link has.
     pub bulk_bytes: usize,
+    /// About the most that a ruling has of corrections, and of the names that its rejections blame.
+    pub ruling_bytes: usize,
     /// A server that lacks more batches than this merges a patch instead. Batches of many edits count as that many.
     pub merge_after_batches: u64,
     /// The trailing copy works through a long cut in steps of this many edits.
@@ -236,6 +238,7 @@ impl Config {
             window_bytes: 8 << 20,
             inline_bytes: 64 << 10,
             bulk_bytes: 512 << 10,
+            ruling_bytes: 16 << 20,
             merge_after_batches: 100_000,
             cut_step_edits: 20_000,
             deposit_bytes: 384 << 20,
@@ -266,6 +269,7 @@ impl Config {
             ("tick_us", self.tick_us),
             ("request_timeout_us", self.request_timeout_us),
             ("digest_period_us", self.digest_period_us),
+            ("ruling_bytes", self.ruling_bytes as u64),
             ("cut_step_edits", self.cut_step_edits),
             ("release_edits", self.release_edits as u64),
             ("segment_bytes", self.segment_bytes),

@@ -10,8 +10,8 @@ use crate::error::During;
 use crate::packed::{self, MAGIC};
 use crate::{Disk, DiskFile, Error, sealed};
 
-/// The longest record.
-pub const MAX_RECORD_BYTES: usize = 1 << 30;
+/// The longest record that a header can describe. A patch of the largest layout must fit.
+pub const MAX_RECORD_BYTES: usize = u32::MAX as usize;
 /// What the log adds to each record.
 pub const RECORD_OVERHEAD_BYTES: usize = 20;
 

@@ -192,6 +192,11 @@ impl Chain {
         self.committed.len()
     }
 
+    /// The size of the committed rulings that are still in the consensus log.
+    pub fn rulings_bytes(&self) -> usize {
+        self.committed.iter().map(|it| it.item.size_bytes()).sum()
+    }
+
     /// Returns whether the proposal was taken. Even so it may never commit.
     pub fn propose(&mut self, after: Link, tag: Tag, decision: &Decision) -> bool {
         self.submit(&Proposal { after, tag, motion: Motion::Rule(decision) })

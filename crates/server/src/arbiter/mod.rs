@@ -5,6 +5,7 @@ mod chain;
 mod docket;
 mod marks;
 mod office;
+mod outlet;
 
 pub(crate) use ageing::Aged;
 pub(crate) use chain::{Chain, Event, Link, Tag};

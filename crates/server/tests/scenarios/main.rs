@@ -2,6 +2,7 @@
 
 mod ageing;
 mod arbiter;
+mod bulk;
 mod cabinet;
 mod cluster;
 mod copy;
