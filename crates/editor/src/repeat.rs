@@ -18,6 +18,9 @@ use crate::length::parse_length;
 use crate::{Editor, Host, Solo, count, items};
 
 const MOST_COPIES: usize = 1_000;
+/// The most memory that the requests for all copies may take. Making the edit takes several times as much.
+const MOST_BYTES: usize = 128 << 20;
+const TOO_MUCH: &str = "that is too much for one edit: make fewer copies";
 
 /// The tag with one added to its last number that is no size, rating or material. That keeps its leading zeros. One with no such
 /// number gets `-2`.
@@ -52,6 +55,20 @@ fn check(copies: u64, pitch: Point, shapes: usize) -> Result<(), String> {
     } else {
         Ok(())
     }
+}
+
+/// About the memory that one request of a clip takes.
+fn size_bytes(item: &Request) -> usize {
+    let value_bytes = |pair @ (field, value): &(String, Value)| {
+        size_of_val(pair) + field.len() + if let Value::Text(text) = value { text.len() } else { 0 }
+    };
+    size_of_val(item)
+        + match item {
+            Request::Create { kind, values, .. } => {
+                kind.len() + values.iter().map(value_bytes).sum::<usize>()
+            }
+            _ => item.stated().map_or(0, |(id, text)| id.len() + text.len()),
+        }
 }
 
 /// For each copy, the ids of its shapes by those of their originals.
@@ -107,12 +124,15 @@ impl Repeat {
         editor.select_named(&host.layout, &self.shapes);
         check(self.copies, self.pitch, editor.selection.len()).map_err(Refusal::malformed)?;
         editor.layout_reloaded(&host.layout);
-        let (requests, copies, remark) = editor.copies(&mut host, self.copies, self.pitch);
+        let too_much = || Refusal::new(Reason::Limit, TOO_MUCH);
+        let (requests, copies, remark) =
+            editor.copies(&mut host, self.copies, self.pitch).ok_or_else(too_much)?;
         host.rehearse(&Request::Batch(requests.clone())).map_err(|it| Refusal { item: None, ..it })?;
         if !editor.put_down_repeats(&mut host, requests, &copies, remark) {
-            return Err(Refusal::new(Reason::Limit, "that is too much for one edit: make fewer copies"));
+            return Err(too_much());
         }
-        let edits = host.requests.unwrap_or_default();
+        let edits = host.requests.take().unwrap_or_default();
+        drop(host);
         let items = edits.iter().flat_map(items).filter(|it| !matches!(it, Request::Gesture(_)));
         Ok(Repeated {
             request: Request::Batch(items.cloned().collect()),
@@ -131,11 +151,12 @@ impl Editor {
         let copies = copies.trim().parse().unwrap_or(0);
         let [across, down] = pitch.map(|it| if it.trim().is_empty() { Ok(0) } else { parse_length(it) });
         let pitch = across.and_then(|across| Ok(Point([across, down?])));
-        match pitch.and_then(|pitch| check(copies, pitch, self.selection.len()).map(|()| pitch)) {
-            Ok(pitch) => {
-                let (requests, copies, remark) = self.copies(host, copies, pitch);
-                self.put_down_repeats(host, requests, &copies, remark)
-            }
+        let made = pitch.and_then(|pitch| {
+            check(copies, pitch, self.selection.len())?;
+            self.copies(host, copies, pitch).ok_or_else(|| TOO_MUCH.into())
+        });
+        match made {
+            Ok((requests, copies, remark)) => self.put_down_repeats(host, requests, &copies, remark),
             Err(message) => self.commit_parsed(host, "", Err(message)),
         }
     }
@@ -153,15 +174,18 @@ impl Editor {
         self.put_down(host, "Repeat", requests, (&names, &originals), remark)
     }
 
-    /// What makes so many copies of the selection, their ids, and a remark on what they lack.
+    /// What makes so many copies of the selection, their ids, and a remark on what they lack. `None` if that is too much.
     fn copies(
         &mut self,
         host: &mut impl Host,
         copies: u64,
         pitch: Point,
-    ) -> (Vec<Request>, Copies, Option<String>) {
+    ) -> Option<(Vec<Request>, Copies, Option<String>)> {
         let layout = host.layout();
         let (clip, remark) = (self.clip(layout), self.left_out(layout));
+        if items(&clip).iter().map(size_bytes).sum::<usize>() > MOST_BYTES / copies as usize {
+            return None;
+        }
         let mut taken = FxHashSet::from_iter(layout.tags().map(String::from));
         let tags =
             BTreeSet::from_iter(self.selection.shapes(layout).into_iter().filter_map(ShapePiping::tag));
@@ -181,7 +205,7 @@ impl Editor {
             names.push(originals.iter().cloned().zip(copy.names).collect());
         }
         let astray = off_their_pitch(host, &requests);
-        (requests, names, both(remark, astray))
+        Some((requests, names, both(remark, astray)))
     }
 }
 

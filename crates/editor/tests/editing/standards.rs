@@ -215,3 +215,19 @@ fn a_script_cannot_repeat_a_row_of_a_specification() {
     let refusal = asked.work_out(&desk.host.layout, 7).err().expect("it is refused");
     assert_eq!(refusal.message, "Row is a row of a specification, and cannot be repeated");
 }
+
+#[test]
+fn a_repeat_that_would_take_too_much_memory_is_refused() {
+    let mut desk = Desk::boxes(&[(0, 0)], &[]);
+    let values = serde_json::Map::from_iter((0..10).map(|n| (format!("A.f{n}"), json!("x".repeat(16_000)))));
+    desk.edit(json!({"op": "set", "values": values}));
+    let refusal = |copies: usize| {
+        let asked = json!({"shapes": ["A"], "copies": copies, "dx": 500}).to_string();
+        let asked = loft_editor::Repeat::read(&mut loft_formats::Object::parse(&asked).unwrap()).unwrap();
+        asked.work_out(&desk.host.layout, 7).err().map(|it| it.reason)
+    };
+    assert_eq!([10, 1_000].map(refusal), [None, Some(loft_layout::Reason::Limit)]);
+    desk.select(&["A"]);
+    assert!(!repeat(&mut desk, "1000", "500", "0"));
+    assert_eq!(desk.host.layout.shapes().count(), 1);
+}
