@@ -6,6 +6,8 @@
 
 use std::borrow::Cow;
 use std::ops::Range;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 
 use loft_solver::Arena;
 
@@ -15,6 +17,8 @@ use crate::identities::{Guesses, Identities};
 use crate::{Id, Writer, WrittenBy};
 
 const IDENTITY_BYTES: usize = 8;
+/// With more that share an id, the earliest is remembered once it has been looked for.
+const FEW_NAMESAKES: usize = 4;
 const NAMES_A_PAGE: usize = loft_solver::BLOCK_SLOTS;
 const _: () = assert!(NAMES_A_PAGE * MAX_NAME_BYTES <= u16::MAX as usize);
 
@@ -37,12 +41,24 @@ pub fn parse_identity(text: &str) -> Option<Id> {
 /// The ids that were given, by slot.
 pub(crate) type Names = Arena<u16, NAMES_A_PAGE>;
 
+/// One more than the slot that is the earliest of many with its id, hidden or not; or else 0.
+#[derive(Default)]
+struct Earliest(AtomicU32);
+
+impl Clone for Earliest {
+    fn clone(&self) -> Self {
+        Self(self.0.load(Relaxed).into())
+    }
+}
+
 /// See [`Identities`] for `HASH_ALL`.
 #[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Registry<const HASH_ALL: bool> {
     pub names: Names,
     by_id: Identities<HASH_ALL>,
     pub hidden: Hidden,
+    #[serde(skip)]
+    earliest: Earliest,
 }
 
 impl<const HASH_ALL: bool> Registry<HASH_ALL> {
@@ -87,6 +103,9 @@ impl<const HASH_ALL: bool> Registry<HASH_ALL> {
     #[inline]
     pub fn insert_name(&mut self, slot: u32, name: &str) {
         self.hidden.is_current &= !is_reserved(name);
+        if self.known_earliest(name).is_some() {
+            self.earliest = Earliest::default();
+        }
         self.names.insert(slot, name);
     }
 
@@ -94,6 +113,9 @@ impl<const HASH_ALL: bool> Registry<HASH_ALL> {
         self.hidden.is_current &= !is_reserved(self.given_name(slot));
         self.hidden.remove(slot);
         self.by_id.remove(slot, id);
+        if *self.earliest.0.get_mut() == slot + 1 {
+            self.earliest = Earliest::default();
+        }
         self.names.remove(slot);
     }
 
@@ -116,7 +138,8 @@ impl<const HASH_ALL: bool> Registry<HASH_ALL> {
     /// The id that it shows.
     pub fn name(&self, slot: u32, id_of: impl Fn(u32) -> Id) -> Cow<'_, str> {
         let (given, id) = (self.given_name(slot), id_of(slot));
-        let earliest = self.hidden.contains(slot) || self.shown(given).all(|other| id <= id_of(other));
+        let is_ahead = |other| !self.hidden.contains(other) && id_of(other) < id;
+        let earliest = self.hidden.contains(slot) || !self.names.find_near(slot).any(is_ahead);
         if earliest { given.into() } else { derived(given, &format!("{id:?}")).into() }
     }
 
@@ -161,9 +184,31 @@ impl<const HASH_ALL: bool> Registry<HASH_ALL> {
 
     /// The one that shows `name`.
     pub fn named(&self, name: &str, id_of: impl Fn(u32) -> Id) -> Option<u32> {
-        self.shown(name)
-            .min_by(|&one, &other| id_of(one).cmp(&id_of(other)))
+        self.earliest_given(name, &id_of)
+            .and_then(|slot| match self.hidden.contains(slot) {
+                true => self.shown(name).min_by_key(|&other| id_of(other)),
+                false => Some(slot),
+            })
             .or_else(|| self.find(identity_in(name)?, &id_of).filter(|&slot| self.name(slot, &id_of) == name))
+    }
+
+    fn earliest_given(&self, name: &str, id_of: impl Fn(u32) -> Id) -> Option<u32> {
+        self.known_earliest(name).or_else(|| {
+            let mut count = 0;
+            let slot = self
+                .given(name)
+                .inspect(|_| count += 1)
+                .min_by(|&one, &other| id_of(one).cmp(&id_of(other)))?;
+            if count > FEW_NAMESAKES {
+                self.earliest.0.store(slot + 1, Relaxed);
+            }
+            Some(slot)
+        })
+    }
+
+    #[inline]
+    fn known_earliest(&self, name: &str) -> Option<u32> {
+        self.earliest.0.load(Relaxed).checked_sub(1).filter(|&slot| self.given_name(slot) == name)
     }
 
     /// Every live slot, in no set order.
@@ -179,5 +224,50 @@ impl<const HASH_ALL: bool> Registry<HASH_ALL> {
     /// Those at some places in that order.
     pub fn stretch(&self, places: Range<usize>, id_of: impl Fn(u32) -> Id) -> Vec<u32> {
         self.by_id.stretch(places, id_of)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[test]
+    fn naming_many_namesakes_takes_a_few_steps_for_each_in_any_order() {
+        const COUNT: u32 = 2_000;
+        let orders: [fn(u32) -> u32; 4] = [
+            |at| at,
+            |at| COUNT - at,
+            |at| (2 * at).abs_diff(COUNT) + u32::from(2 * at > COUNT),
+            |at| at * 777 % COUNT,
+        ];
+        for time_of in orders {
+            let steps = Cell::new(0);
+            let id_of = |slot| {
+                steps.set(steps.get() + 1);
+                Id::new(time_of(slot).into(), 1, 0)
+            };
+            let mut registry = Registry::<true>::default();
+            (0..COUNT).for_each(|slot| registry.insert_name(slot, "same"));
+            let plain = Vec::from_iter((0..COUNT).filter(|&slot| registry.name(slot, id_of) == "same"));
+            (0..COUNT).for_each(|_| assert_eq!(plain, Vec::from_iter(registry.named("same", id_of))));
+            assert!(steps.get() < 30 * COUNT, "{}", steps.get());
+        }
+    }
+
+    #[test]
+    fn an_id_goes_to_whichever_is_the_earliest_now() {
+        let (mut registry, id_of) =
+            (Registry::<true>::default(), |slot| Id::new(100 - u64::from(slot), 1, 0));
+        for slot in 0..20 {
+            registry.insert_name(slot, "same");
+            registry.insert_identity(slot, id_of);
+            assert_eq!(registry.named("same", id_of), Some(slot));
+        }
+        for slot in (0..20).rev() {
+            registry.remove(slot, id_of(slot));
+            assert_eq!(registry.named("same", id_of), slot.checked_sub(1));
+        }
     }
 }
