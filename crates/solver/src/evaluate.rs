@@ -73,6 +73,7 @@ impl Solver {
         self.bodies.slab[handle].base = -self.bodies.lines.slots.distance(was.slot);
         self.bodies.log.reshaped(handle);
         self.list_members(handle, &mut agenda.members);
+        agenda.walked += agenda.members.len() as u64;
         let (mut has_new_raws, mut wild) = (false, self.holds_text(was.entry));
         for &(node, constraint) in &agenda.members {
             let value = match constraint {

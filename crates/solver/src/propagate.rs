@@ -21,6 +21,9 @@ pub(crate) struct Agenda {
     /// Past this size, bodies of texts are put off until the next solve.
     most_bytes: usize,
     put_off: Vec<u32>,
+    /// How many nodes and ports all solves have walked.
+    #[serde(skip)]
+    pub walked: u64,
 }
 
 impl Agenda {
@@ -46,6 +49,11 @@ impl Solver {
     /// How many solves it has made, plus the bodies settled and lines run in them: a measure of work that no clock disturbs.
     pub fn effort(&self) -> u64 {
         self.effort
+    }
+
+    /// That, and the nodes and ports that those solves have walked.
+    pub fn steps(&self) -> u64 {
+        self.effort + self.agenda.walked
     }
 
     fn propagate(&mut self, most_bytes: usize) {

@@ -99,6 +99,7 @@ impl Solver {
             return true;
         }
         self.list_ports(handle, &mut agenda.members, &mut agenda.ports);
+        agenda.walked += (agenda.members.len() + agenda.ports.len()) as u64;
         self.bodies.slab[handle].is_unread = agenda.ports.is_empty();
         agenda.ports.retain(|&port| port != before.driver);
         let is_busy = agenda.ports.len() + agenda.members.len() > self.graph.tuning.most_ports;

@@ -8,10 +8,6 @@ use rustc_hash::FxHashSet;
 use super::Draft;
 use super::standing::{Standing, all_standing, stands};
 
-/// A batch is solved before each write and definition, to see what that may displace, until it has changed this many
-/// attributes. It is then cheaper to note every source in the layout.
-const MOST_CHANGES_TRACED: usize = 20_000_000;
-
 /// The sources that an edit may have displaced so far.
 #[derive(Default)]
 pub(super) struct Exposed {
@@ -80,13 +76,15 @@ impl Draft<'_> {
     }
 
     /// Notes the sources of which one gives way for each of some attributes that is written or computed.
+    /// That takes a solve each time, so in the end it is cheaper to note every source in the layout.
     pub(super) fn expose(&mut self, attrs: &[Attr]) {
         if !self.may_expose(attrs.iter().copied()) {
             return;
         }
         self.solve();
+        let notes_all = self.has_solved_for(1);
         let (layout, exposed) = (&*self.layout, &mut self.exposed);
-        exposed.has_all = self.changed >= MOST_CHANGES_TRACED;
+        exposed.has_all = notes_all;
         if exposed.has_all {
             let all = layout.raw().shapes().flat_map(|shape| layout.raw().attrs(shape));
             return all.for_each(|(_, attr)| exposed.add(layout, attr));

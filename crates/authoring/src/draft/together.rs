@@ -8,7 +8,7 @@ use loft_layout::{AsTyped, Op, Reading, Refusal, RelationKey, Request, Tuning};
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
-use super::define::Source;
+use super::define::{Source, WALKS_FOLLOWED};
 use super::{Draft, Undo, check_name, op_priority};
 
 impl Draft<'_> {
@@ -19,6 +19,7 @@ impl Draft<'_> {
             items.get(..Tuning::current().together_from_ops).is_some_and(|it| it.iter().all(is_definition));
         if self.has_gathered.is_none()
             || !is_long
+            || self.has_solved_for(WALKS_FOLLOWED)
             || Reading::ALL.into_iter().any(|it| self.layout.passes_over(it))
         {
             return Ok(0);
