@@ -19,6 +19,8 @@ const DEFAULT_TIMEOUT_MS: u64 = 10_000;
 const MAX_TIMEOUT_MS: u64 = 60_000;
 /// No file is moved or converted slower than this, unless something is wrong.
 const SLOWEST_BYTES_PER_MS: u64 = 500;
+/// An edit that has been worked out is vetted, applied and judged, and none of those takes longer.
+const LATER_STEPS: u32 = 3;
 
 pub type Answer = Result<Json, Problem>;
 
@@ -167,6 +169,22 @@ impl Call {
     ) -> Result<T, Problem> {
         let late = |_| Problem::late(format!("timed out waiting for {awaited}"));
         timeout_at(self.deadline, work).await.map_err(late)?
+    }
+
+    /// The same for work that needs nothing but this server's processor. Another try would take as long, so only a limit
+    /// that the request states cuts it short. The steps that follow get time in proportion.
+    pub async fn working<T>(
+        &mut self,
+        awaited: &str,
+        work: impl Future<Output = Result<T, Problem>>,
+    ) -> Result<T, Problem> {
+        if self.has_stated_deadline {
+            return self.in_time(awaited, work).await;
+        }
+        let began = Instant::now();
+        let outcome = work.await;
+        self.deadline += began.elapsed() * (1 + LATER_STEPS);
+        outcome
     }
 
     /// The body as text, whatever type it claims to have.

@@ -13,7 +13,7 @@ use loft_branch::Late;
 use loft_comments::{Act, Mention};
 use loft_formats::{Object, ObjectWriter};
 use loft_layout::{Id, Layout, Reason, Request};
-use loft_record::{OpenEntry, Report, Side};
+use loft_record::{Inbox, OpenEntry, Report, Side};
 use loft_settlement::lost::Key;
 use loft_wire::Author;
 
@@ -25,15 +25,15 @@ use crate::reads::{DEFAULT_PAGE_ITEMS, MAX_PAGE_ITEMS, PAGE_BYTES, place_text, r
 use crate::writers::new_writer;
 use crate::{Live, Problem, comments, returns};
 
-/// More entries than this could hold up other requests for longer than cloning the layout does.
-const FEW_ENTRIES: usize = 64;
+/// Rehearsing more pieces than this could hold up other requests for longer than cloning the layout does.
+const FEW_PIECES: usize = 256;
 /// Each costs a search of the history. An entry that is restored by its key has its own sought.
 const MOST_SOUGHT_SHAPES: usize = 64;
 const SEEKING_PATIENCE: std::time::Duration = std::time::Duration::from_secs(3);
 const BUSY: &str = "the layout, which is busy";
 
 /// Reads the caller's open entries. It takes the last of the query.
-async fn read(live: &Live, call: &mut Call) -> Result<Vec<OpenEntry>, Problem> {
+async fn read(live: &Live, call: &mut Call) -> Result<Inbox, Problem> {
     let (sync, awaited) = take_settling(call)?;
     call.in_time(awaited, live.inbox(call.user.author, sync)).await
 }
@@ -54,6 +54,10 @@ async fn add_graves(live: &Live, call: &Call, entries: &mut [OpenEntry]) -> Resu
         }
     }
     Ok(())
+}
+
+fn are_many<'a>(entries: impl Iterator<Item = &'a OpenEntry>) -> bool {
+    entries.map(|it| 1 + it.grave.as_ref().map_or(0, |grave| grave.pieces.len())).sum::<usize>() > FEW_PIECES
 }
 
 /// Where an entry is in the list. Edits between pages cannot make another be missed or repeated.
@@ -99,24 +103,33 @@ impl Place {
 }
 
 /// An entry of the list. A report is written only if it is on the page, since that takes a rehearsal.
-enum Listed {
+enum Listed<'a> {
     Written(String),
-    Report(Box<Report>),
+    Report(Vec<&'a OpenEntry>),
 }
 
 pub async fn list(State(live): State<Live>, mut call: Call) -> Answer {
     let from = call.take("from", "the `next` of an earlier page", Place::read)?;
     let limit = call.take_number("limit", 1..=MAX_PAGE_ITEMS)?.unwrap_or(DEFAULT_PAGE_ITEMS) as usize;
-    let (mut entries, user) = (read(&live, &mut call).await?, call.user.author);
+    let (inbox, user) = (read(&live, &mut call).await?, call.user.author);
+    let is_nameless = |it: &&OpenEntry| it.entry.shape().is_some_and(|shape| shape.is_nameless());
+    let mut sought = Vec::from_iter(inbox.entries().filter(is_nameless).cloned());
     // The list is of use without them.
-    _ = tokio::time::timeout(SEEKING_PATIENCE, add_graves(&live, &call, &mut entries)).await;
-    let (mut all, returns) = (mentions(&live, &call).await?, returns::own(&live, &call));
-    let page = live.rehearsing(entries.len() > FEW_ENTRIES, move |layout| {
-        let shown = entries.iter().filter(|it| it.shows(layout)).map(|it| (it, false));
-        let placed = |it: Report| {
-            (Place::Report(it.keys[0].priority(), it.keys[0], it.side), Listed::Report(it.into()))
-        };
-        all.extend(Report::gather(shown, layout).into_iter().map(placed).chain(breaches(layout, user)));
+    _ = tokio::time::timeout(SEEKING_PATIENCE, add_graves(&live, &call, &mut sought)).await;
+    let (mentions, returns) = (mentions(&live, &call).await?, returns::own(&live, &call));
+    let is_long = are_many(inbox.entries().chain(&sought));
+    let page = live.rehearsing(is_long, move |layout| {
+        let mut sought = sought.iter().peekable();
+        let entries = inbox.entries().map(|it| sought.next_if(|other| other.key() == it.key()).unwrap_or(it));
+        let groups = Report::group(entries.filter(|it| it.shows(layout)), layout);
+        let reports = groups.into_iter().map(|notices| {
+            let (key, side) = notices[0].key();
+            (Place::Report(key.priority(), key, side), Listed::Report(notices))
+        });
+        let mut all = Vec::from_iter(reports);
+        for (place, entry) in mentions.into_iter().chain(breaches(layout, user)) {
+            all.push((place, Listed::Written(entry)));
+        }
         let late = Late::all(layout, |writer| Author::of_writer(writer) == Some(user));
         all.extend(late.map(|it| (Place::Late(it.id()), Listed::Written(it.entry()))));
         let returns = returns::open_entries(&returns, layout);
@@ -131,32 +144,37 @@ pub async fn list(State(live): State<Live>, mut call: Call) -> Answer {
             }
             page.push(match entry {
                 Listed::Written(entry) => entry,
-                Listed::Report(report) => {
+                Listed::Report(notices) => {
+                    let report = Report::gather(notices.into_iter().map(|it| (it, false)), layout).remove(0);
                     let back = layout.restore(new_writer(user, layout), &report.pieces);
                     report.write(ObjectWriter::default().field("kind", report.kind()), Some(&back)).finish()
                 }
             });
             size_bytes += page[page.len() - 1].len();
         }
-        ObjectWriter::default().raw("entries", &format!("[{}]", page.join(","))).field("next", &next)
+        let page = ObjectWriter::default().raw("entries", &format!("[{}]", page.join(",")));
+        (page.field("next", &next), next.map(|_| inbox))
     });
-    call.in_time(BUSY, page).await.map(Json)
+    let (page, unfinished) =
+        if is_long { call.working(BUSY, page).await } else { call.in_time(BUSY, page).await }?;
+    unfinished.into_iter().for_each(|inbox| live.inboxes.keep(user, inbox));
+    Ok(Json(page))
 }
 
-fn breaches(layout: &Layout, user: Author) -> impl Iterator<Item = (Place, Listed)> {
+fn breaches(layout: &Layout, user: Author) -> impl Iterator<Item = (Place, String)> {
     let own = layout.freezes().filter(move |it| Author::of_writer(it.id().writer_number()) == Some(user));
     own.filter_map(|freeze| {
         let place = Place::Breach(freeze.id());
         let entry = loft_formats::with_breaches(ObjectWriter::default().field("kind", "breach"), freeze)?;
-        Some((place, Listed::Written(entry.finish())))
+        Some((place, entry.finish()))
     })
 }
 
-async fn mentions(live: &Live, call: &Call) -> Result<Vec<(Place, Listed)>, Problem> {
+async fn mentions(live: &Live, call: &Call) -> Result<Vec<(Place, String)>, Problem> {
     let all =
         comments::read(live, call, |layout, threads, user| Ok(threads.mentions(layout, &user.name))).await?;
     let place = |it: &Mention| Place::Mention(Reverse(it.comment.time_ms), it.thread.clone());
-    Ok(all.iter().map(|it| (place(it), Listed::Written(it.entry()))).collect())
+    Ok(all.iter().map(|it| (place(it), it.entry())).collect())
 }
 
 /// The keys in a request's body.
@@ -175,8 +193,12 @@ async fn chosen(live: &Live, call: &mut Call, entries: &[String]) -> Result<Vec<
         text.parse().map_err(|_| Problem::malformed(format!("\"{text:.80}\" is not the key of an entry")))
     };
     let mut keys = entries.iter().map(parse).collect::<Result<BTreeSet<Key>, _>>()?;
-    let mut open = read(live, call).await?;
-    open.retain(|it| keys.contains(&it.entry.key()));
+    let inbox = read(live, call).await?;
+    let sides = |&key: &Key| SIDES.map(|(side, _)| inbox.get(key, side).cloned());
+    let open = Vec::from_iter(keys.iter().flat_map(sides).flatten());
+    if inbox.entries().count() > open.len() + DEFAULT_PAGE_ITEMS as usize {
+        live.inboxes.keep(call.user.author, inbox);
+    }
     open.iter().for_each(|it| _ = keys.remove(&it.entry.key()));
     let unknown = |key| format!("your inbox has no open entry {key}");
     keys.first().map_or(Ok(open), |key| {
@@ -218,7 +240,7 @@ pub async fn restore(
     let (mut entries, user) = (chosen(&live, &mut call, &keys).await?, call.user.author);
     add_graves(&live, &call, &mut entries).await?;
     let drafting = async {
-        if entries.len() > FEW_ENTRIES {
+        if are_many(entries.iter()) {
             return live.draft_with(user, move |layout| restoring(layout, user, entries)).await;
         }
         let (request, back) =

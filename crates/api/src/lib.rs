@@ -16,6 +16,7 @@ mod files;
 mod freezes;
 mod host;
 mod inbox;
+mod inboxes;
 mod live;
 mod oversight;
 mod plans;

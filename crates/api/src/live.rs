@@ -15,13 +15,14 @@ use loft_access::User;
 use loft_authoring::{Authoring, Delivery};
 use loft_exchange::{Absence, Incoming, Report};
 use loft_layout::{Correction, Id, Layout, Refusal, Rejection, Request, Verdict, VerdictState, Writer};
-use loft_record::{Finding, Inbox, OpenEntry};
+use loft_record::{Finding, Inbox};
 use loft_wire::{
     Author, Dialled, ErrorKind, Evidence, FeedItem, Proof, Sent, ToCopy, ToServer, Unpacker, Vector, Whose,
 };
 use tokio::sync::{Mutex, oneshot};
 
 use crate::draft::EditId;
+use crate::inboxes::Inboxes;
 use crate::previews::Previews;
 use crate::writers::{Writers, new_writer};
 use crate::{Draft, Host, Link, Moment, Problem, Turns, Update, while_awaited};
@@ -64,6 +65,7 @@ pub struct Live {
     sending: Arc<std::sync::Mutex<Vec<Weak<Writer>>>>,
     previews: Arc<std::sync::Mutex<Previews>>,
     pub(crate) threads: Arc<std::sync::Mutex<loft_comments::Threads>>,
+    pub(crate) inboxes: Inboxes,
     visit_turn: Arc<Mutex<()>>,
     settled_turn: Arc<Mutex<()>>,
     clone_turn: Turns,
@@ -81,6 +83,7 @@ impl Live {
             sending,
             previews,
             threads,
+            inboxes: Inboxes::default(),
             visit_turn,
             settled_turn,
             clone_turn: Turns::new(1),
@@ -470,29 +473,30 @@ impl Live {
 
     /// What the record has of all that a writer has saved.
     async fn recorded_of(&self, writer: Writer) -> Result<Inbox, Problem> {
-        self.follow(Whose::Writers(vec![writer.get()]), Some(writer), true).await
+        self.follow(Inbox::new(Whose::Writers(vec![writer.get()])), Some(writer), true).await
     }
 
     /// A user's open entries: all that this server has settled, or with `sync` all for what any site has saved by now.
-    pub(crate) async fn inbox(&self, user: Author, sync: bool) -> Result<Vec<OpenEntry>, Problem> {
-        Ok(self.follow(Whose::User(user), None, sync).await?.entries().cloned().collect())
+    pub(crate) async fn inbox(&self, user: Author, sync: bool) -> Result<Inbox, Problem> {
+        self.follow(self.inboxes.take(user), None, sync).await
     }
 
     /// Waits until the record is as far as this server's rulings, or with `sync` has all that any site has saved by now.
     pub async fn await_record(&self, sync: bool) -> Result<(), Problem> {
-        self.follow(Whose::Writers(Vec::new()), None, sync).await.map(drop)
+        self.follow(Inbox::new(Whose::Writers(Vec::new())), None, sync).await.map(drop)
     }
 
-    async fn follow(&self, whose: Whose, writer: Option<Writer>, sync: bool) -> Result<Inbox, Problem> {
+    async fn follow(&self, mut inbox: Inbox, writer: Option<Writer>, sync: bool) -> Result<Inbox, Problem> {
         let mut link = self.host.connect(writer, Vector::default(), Dialled::Opening).await?;
-        let (mut inbox, mut is_synced) = (Inbox::new(whose), !sync);
-        while !(is_synced && inbox.is_read()) {
+        let (mut is_read, mut is_synced) = (false, !sync);
+        while !(is_synced && is_read) {
             match next(&mut *link).await? {
                 ToCopy::CaughtUp => {
                     link.send(inbox.follow());
                     sync.then(|| link.send(ToServer::Sync { id: 1 }));
                 }
                 ToCopy::Inbox { id, page } => {
+                    is_read |= !page.has_more;
                     let taken = inbox.take(id, page).expect("this server encoded it");
                     taken.into_iter().for_each(|(_, more)| link.send(more));
                 }

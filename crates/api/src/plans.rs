@@ -65,7 +65,7 @@ impl Planning {
     pub async fn answer(
         self,
         live: &Live,
-        call: &Call,
+        call: &mut Call,
         plan: impl FnOnce(&Layout) -> Result<Plan, Problem> + Send + 'static,
     ) -> Answer {
         let working = live.draft_if(call.user.author, move |layout| {
@@ -78,7 +78,7 @@ impl Planning {
                 Form::Withheld => (None, answer),
             })
         });
-        let (draft, answer) = call.in_time("the edit to be worked out", working).await?;
+        let (draft, answer) = call.working("the edit to be worked out", working).await?;
         match draft.map(|it| self.seal.close(&it)) {
             Some(sealed) if sealed.len() > MAX_PLAN_BYTES => {
                 Err(Problem::too_large("the edit's draft", MAX_PLAN_BYTES))
@@ -157,5 +157,5 @@ pub async fn apply(
             |error| Problem::malformed(format!("the body must be a release's `difference`: {error}"));
         Ok(serde_json::from_str::<Difference>(&text).map_err(malformed)?.fit_to_sister(layout))
     };
-    planning.answer(&live, &call, plan).await
+    planning.answer(&live, &mut call, plan).await
 }

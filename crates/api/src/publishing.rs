@@ -92,7 +92,7 @@ pub async fn compare(
     call.allow_for_layout(&live).await?;
     let working =
         live.with_copy(move |layout| Ok(compared(open(layout, &name)?, &gate, &Consent::None, manner).1));
-    call.in_time("the comparison", working).await?.map(Json)
+    call.working("the comparison", working).await?.map(Json)
 }
 
 pub async fn publish(
@@ -113,7 +113,7 @@ pub async fn publish(
     loop {
         let this = publishing.clone();
         let working = live.draft_if(call.user.author, move |layout| this.work_out(layout));
-        let (draft, answer, once) = match call.in_time("the edit to be worked out", working).await? {
+        let (draft, answer, once) = match call.working("the edit to be worked out", working).await? {
             (_, None) => {
                 return Ok(Json(
                     ObjectWriter::default().field("outcome", "repeated").field("published", &true),

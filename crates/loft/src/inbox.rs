@@ -37,6 +37,8 @@ pub struct Args {
     restore: Vec<String>,
 }
 
+const LARGEST_PAGE: [(&str, u32); 1] = [("limit", 10_000)];
+
 #[derive(Deserialize)]
 struct Page {
     /// Numbers stay as the server wrote them.
@@ -85,7 +87,11 @@ impl Inbox {
         let (mut entries, mut from) = (Vec::new(), None);
         loop {
             let query = [("sync", Some((self.syncs && from.is_none()).to_string())), ("from", from)];
-            let answer = self.remote.call(|node| node.get("inbox").query(&query)).await.map_err(advise)?;
+            let answer = self
+                .remote
+                .call(|node| node.get("inbox").query(&query).query(&LARGEST_PAGE))
+                .await
+                .map_err(advise)?;
             let page: Page = answer.json().await?;
             entries.extend(page.entries);
             from = page.next;

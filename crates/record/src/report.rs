@@ -81,6 +81,25 @@ impl Matter {
     }
 }
 
+/// What the notices of one report share, if it can have several.
+fn kin_of(notice: &OpenEntry, layout: &Layout) -> Option<impl Ord + use<>> {
+    let shape = notice.entry.shape()?;
+    let fate = (is_deleted(notice, shape, layout), notice.entry.is_to_freeze());
+    Some((shape.identity(), notice.reading(), fate, notice.side, ops_of(notice).1.map(|op| op.writer())))
+}
+
+fn is_deleted(notice: &OpenEntry, shape: &Shape, layout: &Layout) -> bool {
+    notice.grave.is_some() || layout.shape_with(shape.identity()).is_none()
+}
+
+/// Its reader's op, and the other person's.
+fn ops_of(OpenEntry { side, entry, .. }: &OpenEntry) -> (Option<Priority>, Option<Priority>) {
+    match side {
+        Side::Loser => (Some(entry.id), entry.winner),
+        Side::Winner => (entry.winner, Some(entry.id)),
+    }
+}
+
 impl Report {
     /// Reports of some notices, oldest first. Each comes with whether it is provisional.
     pub fn gather<'a>(
@@ -90,13 +109,8 @@ impl Report {
         let (mut reports, mut places) = (Vec::<Self>::new(), BTreeMap::new());
         for (notice, is_provisional) in notices {
             let report = Self::of(notice, is_provisional, layout);
-            let fate =
-                (matches!(report.matter, Matter::Lost { deleted: true, .. }), notice.entry.is_to_freeze());
-            let kin = notice
-                .entry
-                .shape()
-                .map(|it| (it.identity(), notice.reading(), fate, notice.side, report.colleague));
-            let place = kin.map_or(reports.len(), |kin| *places.entry(kin).or_insert(reports.len()));
+            let place =
+                kin_of(notice, layout).map_or(reports.len(), |it| *places.entry(it).or_insert(reports.len()));
             if place == reports.len() {
                 reports.push(report);
                 reports[place].pieces = notice.grave.iter().flat_map(|it| it.pieces.iter()).collect();
@@ -107,6 +121,23 @@ impl Report {
         }
         reports.sort_by_key(|report| report.time_us);
         reports
+    }
+
+    /// The notices of each report that those would be [gathered](Self::gather) into. This is much quicker.
+    pub fn group<'a>(
+        notices: impl Iterator<Item = &'a OpenEntry>,
+        layout: &Layout,
+    ) -> Vec<Vec<&'a OpenEntry>> {
+        let (mut groups, mut places) = (Vec::<Vec<_>>::new(), BTreeMap::new());
+        for notice in notices {
+            let place =
+                kin_of(notice, layout).map_or(groups.len(), |it| *places.entry(it).or_insert(groups.len()));
+            match groups.get_mut(place) {
+                Some(group) => group.push(notice),
+                None => groups.push(vec![notice]),
+            }
+        }
+        groups
     }
 
     /// Its word in JSON.
@@ -165,13 +196,13 @@ impl Report {
     }
 
     /// The report of one notice, without its pieces.
-    fn of(OpenEntry { side, entry, grave }: &OpenEntry, is_provisional: bool, layout: &Layout) -> Self {
+    fn of(notice @ OpenEntry { side, entry, .. }: &OpenEntry, is_provisional: bool, layout: &Layout) -> Self {
         let shown =
             |name: &str, shape: Handle| layout.shape_by(shape).map_or(name.into(), |it| it.name().into());
         let text = |piece: &Piece| piece.restated(shown).stated().map_or(String::new(), |it| it.1.into());
         let lost = |shape: &Shape, values, ties| Matter::Lost {
             shape: shown(&shape.name, shape.handle),
-            deleted: grave.is_some() || layout.shape_with(shape.identity()).is_none(),
+            deleted: is_deleted(notice, shape, layout),
             frozen: entry.is_to_freeze(),
             values,
             ties,
@@ -198,10 +229,7 @@ impl Report {
                 Matter::Renamed { thing: *thing, from: from.clone(), to: to.clone() }
             }
         };
-        let (own_op, other_op) = match side {
-            Side::Loser => (Some(entry.id), entry.winner),
-            Side::Winner => (entry.winner, Some(entry.id)),
-        };
+        let (own_op, other_op) = ops_of(notice);
         Self {
             side: *side,
             keys: vec![entry.key()],

@@ -1,6 +1,7 @@
 //! What a request may hold, and what ends it.
 
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use axum::Router;
 use axum::body::Body;
@@ -63,6 +64,24 @@ async fn any_route_ends_at_its_timeout_and_refuses_in_json() {
         ("GET large/%ff", "400 malformed"),
     ] {
         assert_eq!(outcome(routes.ask(SECRET, line, "").await).await, expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_work_and_the_steps_after_it_end_only_at_a_limit_that_was_stated() {
+    let spend = async |seconds| {
+        tokio::time::sleep(Duration::from_secs(seconds)).await;
+        Ok(())
+    };
+    let long = move |mut call: Call, Path(saving_s): Path<u64>| async move {
+        call.working("the work", spend(100)).await?;
+        call.in_time("saving", spend(saving_s)).await
+    };
+    let routes = Scripted::default().routes(Router::new().route("/layouts/main/long/{saving}", get(long)));
+    for (line, status) in
+        [("GET long/100", 200), ("GET long/1000", 504), ("GET long/0?timeout_ms=60000", 504)]
+    {
+        assert_eq!(routes.ask(SECRET, line, "").await.status(), status, "{line}");
     }
 }
 

@@ -41,6 +41,8 @@ pub struct Script {
     /// What settlement has found, and the writer of the last connection.
     pub settled: Record,
     writer: Option<Writer>,
+    /// How much of inboxes it has sent.
+    pub inbox_bytes: usize,
     /// Whether it applies and acknowledges what it is sent.
     pub saves: bool,
     pub time_us: u64,
@@ -216,6 +218,7 @@ impl Link for Scripted {
             let definers = script.writer.iter().map(|writer| writer.get()).collect();
             let reading = Reading { ticket: 0, whose, definers, after, least };
             let page = script.settled.inboxes(0).page(0, &reading, usize::MAX, &mut BTreeMap::new()).unwrap();
+            script.inbox_bytes += page.rows.as_ref().map_or(0, |it| it.len());
             return script.lines.push_back(ToCopy::Inbox { id, page });
         }
         let ToServer::Edits(edits) = message else { panic!("{message:?}") };

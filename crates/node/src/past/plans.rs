@@ -41,7 +41,7 @@ async fn take_back(
     settle(&live, &mut call).await?;
     call.allow_for_layout(&live).await?;
     let looking = with_past(&node, Scope::Visible, move |past| past.take_back(change));
-    let (found, extent) = call.in_time("the change to be worked out", looking).await?;
+    let (found, extent) = call.working("the change to be worked out", looking).await?;
     let stores = node.past.stores()?;
     let plan = move |now: &Layout| {
         node.past.shown.empty_into(&stores.history).map_err(disk_problem)?;
@@ -49,7 +49,7 @@ async fn take_back(
         let reversal = reversals.into_iter().rfind(|&edit| !extent.listed.has(edit));
         Ok(found.plan(now, reversal, |it| node.gate.name_of_writer(it)))
     };
-    planning.answer(&live, &call, plan).await
+    planning.answer(&live, &mut call, plan).await
 }
 
 async fn restore(
@@ -78,7 +78,7 @@ async fn restore(
         let plan = Plan::restoring(now, &released, &choice, release.part.as_ref());
         plan.ok_or_else(|| unknown(format!("that is no shape that release {name} covers, then or now")))
     };
-    planning.answer(&live, &call, plan).await
+    planning.answer(&live, &mut call, plan).await
 }
 
 async fn difference(mut call: Call, State(node): Asked, Path((_, name)): Named) -> Result<Response, Problem> {
