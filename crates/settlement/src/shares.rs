@@ -25,7 +25,7 @@ const BUDGET_PER_OP: usize = SOLVE_WORK;
 const PARTS_FOR_UNCHANGED: usize = 64;
 /// A cut divides no further keep once it has so many edits and writes to remember.
 const MOST_NOTES: usize = 1 << 20;
-/// What a solve costs, besides a sixteenth of the walk.
+/// What a solve costs, besides a sixteenth of the walk. A text counts whole, since those are solved one by one.
 const SOLVE_WORK: usize = 64;
 
 /// For some keeps, the oldest first: an edit of each gesture that has changed it, and what it was before that.
@@ -63,6 +63,8 @@ pub(crate) struct Sharing {
     runs: FxHashMap<Place, Vec<Run>>,
     /// By each attribute that their constraints could adjust.
     endings: FxHashMap<Place, Vec<Arc<Ending>>>,
+    /// Whether texts count as numbers do, as they did up to level 8.
+    are_texts_cheap: bool,
     work: usize,
     op_count: usize,
     note_count: usize,
@@ -71,9 +73,9 @@ pub(crate) struct Sharing {
 
 impl Sharing {
     /// Takes in an overdue edit, given the trailing copy's bound.
-    pub fn expect(&mut self, edit: &Edit, bound_us: u64) {
+    pub fn expect(&mut self, edit: &Edit, bound_us: u64, are_texts_cheap: bool) {
         if self.overdue.is_empty() {
-            self.settled_us = bound_us;
+            (self.settled_us, self.are_texts_cheap) = (bound_us, are_texts_cheap);
         }
         self.op_count += edit.ops.len();
         if self.has_room_for(1) {
@@ -229,8 +231,9 @@ impl Sharing {
         steps.values_mut().for_each(|it| it.sort_by_key(|it| it.0));
         let cloning = if reties(&steps) { layout.shape_count() / 4 } else { 0 };
         let taking = steps.values().map(Vec::len).sum::<usize>();
-        self.spend(cloning + taking + upstream.len() + steps.len() * (SOLVE_WORK + upstream.len() / 16))
-            .then_some(steps)
+        let texts = upstream.iter().filter(|(_, field)| field.is_text() && !self.are_texts_cheap).count();
+        let solving = SOLVE_WORK + (upstream.len() - texts) / 16 + texts;
+        self.spend(cloning + taking + upstream.len() + steps.len() * solving).then_some(steps)
     }
 
     fn spend(&mut self, work: usize) -> bool {

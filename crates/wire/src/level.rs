@@ -27,6 +27,8 @@ impl Level {
     pub const FULL_CUTS: Self = Self(9);
     /// The first at which most of a closed site's servers can vouch for the rest.
     pub const CLOSED_SETS: Self = Self(9);
+    /// The first at which a cut counts what solving texts costs, as it divides a keep among overdue gestures.
+    pub const COSTLY_TEXTS: Self = Self(9);
     /// The first at which a freeze keeps how its pipes are cut.
     pub const KEPT_CUTS: Self = Self(9);
     /// The first at which a cut notes in the settled layout what its belated edits leave in doubt.

@@ -202,6 +202,32 @@ fn so_do_any_number_of_offline_edits() {
     assert_eq!(Vec::from_iter(shifts.map(|it| it.distance)), [1_000], "one is named for all of it");
 }
 
+/// Texts are solved one by one, so the bound comes sooner than it would for so many numbers. Level 8 did not count that.
+#[test]
+fn the_bound_on_dividing_counts_each_text_in_full() {
+    let is_joint = |are_texts_cheap| {
+        let mut yard = two_boxes();
+        for at in 0..500 {
+            yard.play(1, &format!(r#"{{"op":"create","shape":"S{at}","kind":"box"}}"#));
+            yard.play(1, &format!(r#"{{"op":"define","constraint":"s{at}","eq":"S{at}.label = A.label"}}"#));
+        }
+        let mut laptop = yard.live.clone();
+        let edits = Vec::from_iter((1..=200).map(|nth| {
+            let set = Request::Set { values: vec![("A.label".into(), Value::Text(format!("T{nth}")))] };
+            laptop.author(Writer::from_random(9), yard.tick(), &set).unwrap().edit
+        }));
+        (0..=50).for_each(|at| _ = yard.play(1, &format!(r#"{{"op":"remove","constraint":"s{at}"}}"#)));
+        edits.into_iter().for_each(|edit| yard.take(edit));
+        yard.trailing.set_texts_cheap(are_texts_cheap);
+        yard.cut();
+        assert_eq!(yard.live.get("S50.label"), Some(Value::Text("T200".into())));
+        let question = Question { shape: Some("S50".into()), ..Question::newest(60) };
+        let changes = yard.ask(|past| past.list(&question)).unwrap().changes;
+        changes.iter().any(|it| it.summary.is_joint)
+    };
+    assert_eq!([false, true].map(is_joint), [true, false]);
+}
+
 /// Each of 300 removals has 300 gestures behind it, which is past the bound. Only one is behind the last removal.
 #[test]
 fn a_move_that_is_not_divided_says_so_unless_one_change_made_it() {

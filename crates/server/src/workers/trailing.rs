@@ -543,6 +543,7 @@ impl Settler {
                     it.total_bytes.saturating_add(it.total_bytes / 4 + 2 * it.volume_bytes + record_bytes)
                 });
                 self.trailing.set_removal_order(cut.order);
+                self.trailing.set_texts_cheap(cut.level < loft_wire::Level::COSTLY_TEXTS);
                 self.trailing.set_printing(if cut.is_whole() { Printing::Whole } else { Printing::Short });
                 if !cut.is_whole() {
                     self.trailing.record_as_at_level_6();
