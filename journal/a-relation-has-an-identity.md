@@ -35,6 +35,11 @@ The layout could derive the formula itself, and then no server need clear up. Bu
 
 A repair may start to enforce a bound that is broken, and so move a shape. It does not for one without a key: 0.6.0 left a rejected bound watched, and an upgrade must move nothing.
 
+## What is not built
+
+- **Rejecting a new relation whole.** Its check would be a second rejection with an inbox entry of its own, and restoring only one of the two makes half a relation. It stays watched, its author is told, and it is a problem if it is untrue. Two bounds that are added at once both come to push.
+- **Converting what 0.6.0 stored.** Only an edit could, which would replace checks under offline removals, and can touch neither a frozen shape nor a release. So `relations/keyless.rs` still reads those pairs, by their ids and marks. One gets a key when it makes way for another, or outlasts a deletion.
+
 ## Wrong guesses
 
 - That a bound whose formula is removed by its id, and not replaced, was meant to go. A restore removes a formula and puts a lock in its place.

@@ -18,6 +18,8 @@ pub(super) struct Exposed {
     /// The indices and attributes of its own writes since the last op that could have changed a handle.
     pub own: Vec<(u32, Attr)>,
     standing: Vec<Standing>,
+    /// The writes of where a shape was wanted, which it takes away. The shape stays there, so even an undo names them.
+    pub needless: Vec<Priority>,
     visited: FxHashSet<Attr>,
     has_waiting: bool,
     has_all: bool,
@@ -159,6 +161,8 @@ impl Draft<'_> {
             .chain(ended.map(|it| it.0))
             .chain(exposed.fallen.iter().copied())
             .chain(own);
-        ops_naming(edit, named.filter(is_seen).collect()).into_iter().try_for_each(|op| self.push(op))
+        ops_naming(edit, named.filter(is_seen).chain(exposed.needless.iter().copied()).collect())
+            .into_iter()
+            .try_for_each(|op| self.push(op))
     }
 }

@@ -12,6 +12,7 @@ use super::curtain::check_free;
 use super::naming::nameable;
 use super::steady::Groups;
 use super::{Draft, NOTES, Undo, check_name};
+use crate::relations::bounds::is_wanted_name;
 
 /// A shape's positions are among so many of its first attributes.
 const MOST_POSITIONS: usize = 4;
@@ -336,6 +337,9 @@ impl Draft<'_> {
             match solver.source_in_body(attr) {
                 // A writer's own earlier write needs no name.
                 _ if is_source && self.layout.raw().attribute_view(attr).written().writer() == writer => {}
+                _ if is_source && write.value == Value::Absent && is_wanted_name(write.field.name()) => {
+                    self.exposed.needless.extend(nameable(self.layout, attr))
+                }
                 _ if is_source => survey.fallen.extend(nameable(self.layout, attr)),
                 Some(source) => led.push((attr, source)),
                 None => survey.exposed.push(attr),

@@ -182,7 +182,9 @@ fn alone_every_gesture_keeps_the_relations_and_is_undone_exactly() {
                 }
             }
             desk.judge();
-            assert_eq!(loft_authoring::repairs_for(&desk.host.layout), [], "{context}");
+            // A bound that needed no limit while it was tied gets one from a server.
+            let is_for_a_bound = |it: &Request| matches!(it, Request::Repair { subject } if desk.host.layout.check_with(*subject).is_some());
+            assert!(loft_authoring::repairs_for(&desk.host.layout).iter().all(is_for_a_bound), "{context}");
         }
         assert_survives_a_file(&desk.host.layout, seed);
     }

@@ -310,7 +310,7 @@ fn a_move_through_a_relation_that_is_lost_is_told_and_comes_back() {
 
 #[test]
 fn one_that_is_knowingly_replaced_is_not() {
-    for seed in seeds(100) {
+    for seed in seeds(100).chain([5395]) {
         let (random, mut yard) = (&mut ChaCha8Rng::seed_from_u64(seed), row());
         for _ in 0..12 {
             let (who, deeds) = (

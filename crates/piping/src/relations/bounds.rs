@@ -23,6 +23,11 @@ pub fn wanted_for(field: &str) -> String {
     format!("{WANTED}{field}")
 }
 
+/// Whether a name is such a one.
+pub fn is_wanted_name(field: &str) -> bool {
+    field.starts_with(WANTED)
+}
+
 /// That attribute, if a constraint is the formula of some bounds.
 pub fn wanted_by<'a>(constraint: &ConstraintView<'a>) -> Option<AttributeView<'a>> {
     let mut terms = Some(constraint).filter(|it| it.adjustable() == 1)?.terms();
