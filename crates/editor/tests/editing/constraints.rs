@@ -216,3 +216,10 @@ fn a_copy_of_a_frozen_block_has_the_formula_that_a_pending_mending_brings_back()
     ana.call("paste", json!({"text": text, "at": [5000, 5000]}));
     assert_eq!(ana.equations().len(), 2);
 }
+
+#[test]
+#[should_panic(expected = "Right of is refused")]
+fn a_valve_can_be_kept_right_of_the_tank_that_its_pipe_leaves() {
+    let mut desk = Desk::new(&crate::desk::RUN);
+    assert!(desk.constrain(&["T", "V"], "right-of"), "Right of is refused: {}", desk.problem());
+}
