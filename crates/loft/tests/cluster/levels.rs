@@ -5,7 +5,6 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::sync::mpsc::{self, TryRecvError};
 
-use loft_client::{Client, Options};
 use loft_wire::Level;
 use serde_json::json;
 use tempfile::TempDir;
@@ -353,41 +352,4 @@ fn a_machine_with_no_server_awake_does_not_restart_into_a_program_that_is_too_ne
         let said = failure_of(loft().args(["cluster", "restart", "a-2", "--cluster"]).arg(cluster.path()));
         said.contains("nothing was restarted") && said.contains("upgrade through the releases between")
     });
-}
-
-#[test]
-fn the_order_along_old_piping_is_recorded_once_the_level_is_raised() {
-    let programs = Programs::new();
-    let cluster = programs.old_cluster(&["--sites", "1"]);
-    let mut copy = cluster.copy("a");
-    let edits = json!([
-        {"op": "create", "shape": "P", "kind": "pipe", "x2": 1000},
-        {"op": "create", "shape": "R", "kind": "pipe", "x1": 600, "x2": 600, "y2": 500},
-        {"op": "create", "shape": "V", "kind": "valve", "w": 60, "h": 40},
-        {"op": "define", "constraint": "c1", "eq": "R.y1 = P.y1"},
-        {"op": "define", "constraint": "c2", "eq": "V.cx := (P.x1 + P.x2) / 2"},
-        {"op": "define", "constraint": "c3", "eq": "V.cy := P.y1"},
-    ]);
-    copy.save(json!({"op": "batch", "edits": edits}));
-    copy.save(json!({"op": "freeze", "freeze": "F", "shapes": ["R"]}));
-    let output = |word| crate::access::run(&cluster.path(), &[word]);
-    let digest = |copy: &mut Copy| copy.sync().ask(json!({"op": "digest"}), "digest")["digest"].take();
-    eventually("all is judged", || !output("freezes").contains("pending"));
-    let (file, changes, unrecorded) = (output("export"), output("activity"), digest(&mut copy));
-
-    ["a-1", "a-2", "a-3"].into_iter().for_each(|machine| _ = programs.install(machine, NEW));
-    assert!(Process::start(&mut order(&cluster, &["upgrade"])).wait());
-    let mut script = cluster.copy("a");
-    let is_recorded = async || {
-        let mut client = Client::open(&cluster.file, "a", Options::default()).await.unwrap();
-        client.sync().await.unwrap();
-        !loft_authoring::has_unrecorded_order(client.layout().shape("P").unwrap())
-    };
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    eventually("it is recorded", || runtime.block_on(is_recorded()));
-    assert_eq!((output("export"), digest(&mut script)), (file, unrecorded));
-    assert_eq!(output("activity"), changes);
-    script.save(json!({"op": "set", "values": {"P.x2": 2000}}));
-    let problems = script.ask(json!({"op": "problems"}), "problems")["problems"].take();
-    assert!(problems.as_array().unwrap().iter().any(|it| it["name"] == "order:P"), "{problems}");
 }

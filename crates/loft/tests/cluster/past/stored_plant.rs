@@ -4,12 +4,13 @@
 
 use std::fs;
 
+use loft_client::{Client, Options};
 use serde_json::json;
 
 use super::answers::raise;
 use super::stored::Sample;
 use super::{beside, run};
-use crate::harness::{Copy, assert_converged};
+use crate::harness::{Copy, assert_converged, eventually};
 
 const PLANT: Sample = Sample::with_answers("0.5.0");
 
@@ -37,6 +38,23 @@ fn a_client_folder_of_0_5_0_delivers_its_edits_with_the_same_result_at_either_le
         Copy::open_with(&cluster.path(), "a", &["--dir", folder.to_str().unwrap()]).sync();
         PLANT.assert_answers(&cluster, "delivered.json");
     }
+}
+
+#[test]
+fn the_order_along_the_piping_of_0_5_0_is_recorded_and_nothing_else_changes() {
+    let is_unrecorded =
+        |layout: &loft_layout::Layout| layout.shapes().any(loft_authoring::has_unrecorded_order);
+    let backup = loft_release::backup::Backup::open(&PLANT.path("main.loftbackup")).unwrap();
+    assert!(is_unrecorded(&backup.layout().unwrap()));
+    let cluster = PLANT.cluster();
+    let is_recorded = async || {
+        let mut client = Client::open(&cluster.file, "a", Options::default()).await.unwrap();
+        client.sync().await.unwrap();
+        !is_unrecorded(client.layout())
+    };
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    eventually("it is recorded", || runtime.block_on(is_recorded()));
+    PLANT.assert_answers(&cluster, "answers.json");
 }
 
 #[test]
