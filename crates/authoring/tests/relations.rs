@@ -432,6 +432,14 @@ fn a_pushed_shape_remembers_its_place_through_a_further_bound() {
     assert_eq!(plant.at("B.x"), 1000.0);
 }
 
+#[test]
+fn a_bound_lifts_a_pipe_that_has_no_heights() {
+    let mut plant = Plant(Layout::new());
+    plant.make(create("P", "pipe", &[("x2", 3000.0)]));
+    plant.make(define("c", "P.z1 >= 500"));
+    assert_eq!(plant.at("P.z1"), 500.0);
+}
+
 /// `Σ weight × x`, how that compares with a constant, and the constant.
 type Row = (Vec<(usize, i32)>, RelationalOperator, i32);
 

@@ -320,12 +320,26 @@ impl Draft<'_> {
         if is_checked { Ok(()) } else { self.imply(&Request::Check { check: name.into(), rule }) }
     }
 
+    /// Gives pipes the heights that a bound names and that they lack, which are 0, so that it has something to push.
+    fn give_heights(&mut self, eq: &str) -> Result<(), Refusal> {
+        let is_lacking = |(shape, field): &(String, String)| {
+            self.layout
+                .shape(shape)
+                .is_some_and(|it| it.attribute(field).is_none() && self.is_height(it.slot(), field))
+        };
+        let lacking = loft_layout::attributes_in(eq).unwrap_or_default().into_iter().filter(is_lacking);
+        let values =
+            Vec::from_iter(lacking.map(|it| (attribute_name(&it.0, &it.1), loft_layout::Value::Number(0))));
+        if values.is_empty() { Ok(()) } else { self.imply(&Request::Set { values }).map(|()| self.solve()) }
+    }
+
     fn bound(&mut self, definition: Definition, typed: &AsTyped) -> Result<(), Refusal> {
         let (name, eq) = (definition.name, definition.eq);
         self.make_way(name, typed)?;
         let spelled = with_lengths(self.layout, eq);
         let rule = loft_layout::raw::Statement::new(&spelled).and_then(|it| self.bind_check(name, &it));
         rule.map_err(|it| it.within(name, eq))?;
+        self.give_heights(eq)?;
         let layout = &*self.layout;
         let unfit = |why| definition.refusal(Reason::Malformed, why);
         let straight = || {

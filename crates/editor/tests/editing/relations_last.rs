@@ -512,3 +512,11 @@ fn the_card_about_a_locked_shape_of_a_row_has_a_fix_that_works() {
     assert!(!desk.define("C.x := 3500"));
     assert_eq!(desk.call("fix", json!({"index": 0})), true, "its fix has failed: {}", desk.problem());
 }
+
+#[test]
+#[should_panic(expected = "C cannot be made 1500 long")]
+fn the_length_of_either_of_two_equal_legs_can_be_typed_under_a_total() {
+    let mut desk = Desk::new(&crate::relations::Z);
+    assert!(desk.define("C.length = A.length") && desk.define("B.length + A.length + C.length = 6000"));
+    assert!(desk.set("C", "length", "1500"), "{}", desk.problem());
+}
