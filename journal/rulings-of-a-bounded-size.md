@@ -11,7 +11,9 @@ Two small edits could call for 1.09 GB of corrections, which [no ruling could ho
 
 Splitting alone would have moved the fault. The consensus log keeps a second of rulings, and is stored as one record whenever the log is trimmed. So a part waits until the one before is visible, and while that log has over 128 MiB.
 
-On the folder that 0.6.0 had left, the server synced after 20 s, with 18 s of processor time and a peak of 6.4 GB. 0.6.0 had failed at 8.3 GB. That memory is still far more than the layout needs: the outcome has each text in full, and so has every checkpoint of the trailing copy until the cut is released.
+On the folder that 0.6.0 had left, the server synced after 20 s, with 18 s of processor time and a peak of 6.4 GB. 0.6.0 had failed at 8.3 GB. That memory is still far more than the layout needs, since the outcome has each text in full.
+
+I had missed one thing. On a new cluster all 66 rulings were out after 20 s, and still no `sync` ended in a minute. The log was over its budget, so the trailing copy wrote a checkpoint after every few rulings, each with the whole 1.1 GB. It now writes none to free the disk while it holds more corrections than one ruling takes.
 
 ## What else a record can hold
 

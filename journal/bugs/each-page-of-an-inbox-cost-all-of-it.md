@@ -10,4 +10,6 @@
 
 **Test.** `a_later_page_reads_only_what_is_new_and_goes_by_that`.
 
+**Still open.** The script times four first pages, one of which reads everything. Their mean fell from 1 s to about 0.4 s, and it asks for 0.15.
+
 **Cost.** The inbox stays in memory that long. Each page still sorts all entries into their reports.

@@ -10,4 +10,6 @@
 
 **Test.** `naming_many_namesakes_takes_a_few_steps_for_each_in_any_order`.
 
+**Still open.** The activity now takes 3 s in some runs of that script, and 16 to 20 s in others. It seems to name every namesake at each step.
+
 **Cost.** Only one crowd is remembered, so asking about two by turns walks them as before.

@@ -283,10 +283,12 @@ impl Settlement {
             let ledger = cx.replica.ledger();
             done.covers(&ledger.vector) && ledger.rulings.released.time_us >= ledger.latest_us
         };
-        shelf.wants_trailing_checkpoint(done)
+        let would_free = shelf.wants_trailing_checkpoint(done)
             || shelf.is_packing && shelf.is_far_behind(cx, &shelf.trailing, done)
             || shelf.is_over_budget(cx)
-                && (self.progress.past.has_stale_volumes || !shelf.trailing.covers(done) && is_at_rest())
+                && (self.progress.past.has_stale_volumes || !shelf.trailing.covers(done) && is_at_rest());
+        // While corrections go out in parts, each checkpoint would have all of them, and free only one part.
+        would_free && !self.place().has_corrections_over(cx.config.ruling_bytes)
             || cx.lacks_past && lacks(&shelf.trailing) && !lacks(done)
     }
 

@@ -125,6 +125,11 @@ impl Place {
         seals.fold(&mut self.judged);
     }
 
+    pub fn has_corrections_over(&self, most_bytes: usize) -> bool {
+        let mut all = self.outcomes.iter().flat_map(|it| &it.corrections);
+        all.try_fold(most_bytes, |left, it| left.checked_sub(it.size_bytes())).is_none()
+    }
+
     pub fn extent(&self) -> Extent {
         Extent { epoch: self.epoch, done: self.done.clone() }
     }
