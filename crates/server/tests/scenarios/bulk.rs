@@ -30,8 +30,8 @@ fn corrected(cluster: &Cluster, server: usize) -> usize {
 }
 
 /// The east gives a long text to a label that many read, and the west deletes its shape unseen.
-fn delete_what_was_relabelled() -> (Cluster, usize, usize) {
-    let mut cluster = Cluster::tuned(3, 1, small_rulings);
+fn delete_what_was_relabelled(tune: fn(&mut Config)) -> (Cluster, usize, usize) {
+    let mut cluster = Cluster::tuned(3, 1, tune);
     let (west, east) = (cluster.open(0), cluster.open(2));
     let reader =
         |n| [create(&format!("S{n}"), 0), define(&format!("c{n}"), &format!("S{n}.label := R.label"))];
@@ -54,7 +54,7 @@ fn assert_corrected(cluster: &Cluster, copy: usize) {
 
 #[test]
 fn a_cuts_corrections_go_out_in_bounded_rulings_and_a_sync_waits_for_the_last() {
-    let (mut cluster, west, east) = delete_what_was_relabelled();
+    let (mut cluster, west, east) = delete_what_was_relabelled(small_rulings);
     cluster.sync(west);
     assert_corrected(&cluster, west);
     cluster.assert_agreed(&[west, east]);
@@ -65,16 +65,31 @@ fn a_cuts_corrections_go_out_in_bounded_rulings_and_a_sync_waits_for_the_last() 
 
 #[test]
 fn corrections_wait_while_the_consensus_log_is_large() {
-    let (mut cluster, ..) = delete_what_was_relabelled();
+    let (mut cluster, ..) = delete_what_was_relabelled(small_rulings);
     cluster.until("the first are out", |it| corrected(it, 0) > 0);
     cluster.run(SECOND / 2);
     assert!(corrected(&cluster, 0) < READERS / 2);
 }
 
 #[test]
+fn no_checkpoint_has_corrections_that_are_going_out_in_parts() {
+    let (mut cluster, ..) = delete_what_was_relabelled(|config| {
+        small_rulings(config);
+        crate::overdue::small_volumes(config);
+        config.disk_budget_bytes = 60_000;
+    });
+    let has_them = |cluster: &Cluster| {
+        let bytes = std::fs::read(cluster.nodes[0].dir.path().join("blob.trailing")).unwrap_or_default();
+        bytes.windows(4).filter(|it| it == b"long").count() >= 250 * READERS
+    };
+    cluster.until("all are out", |it| has_them(it) || corrected(it, 0) == READERS);
+    assert!(!has_them(&cluster));
+}
+
+#[test]
 fn a_new_arbiter_finishes_a_cut_that_is_partly_out() {
     for out in [1, READERS / 2, READERS - 10] {
-        let (mut cluster, west, east) = delete_what_was_relabelled();
+        let (mut cluster, west, east) = delete_what_was_relabelled(small_rulings);
         cluster.until("some are out", |it| corrected(it, 1) >= out);
         assert!(corrected(&cluster, 1) < READERS);
         let arbiter = cluster.arbiter().unwrap();
