@@ -189,3 +189,33 @@ fn a_checkpoint_does_not_grow_with_retired_writers() {
     };
     assert!(bytes_after(10_000) < 2 * bytes_after(100), "retired writers take room");
 }
+
+/// Boxes, which an earlier edit has made.
+fn boxes(count: usize, values: Vec<(String, Value)>) -> Layout {
+    let create = |n| Request::Create { shape: format!("s{n}"), kind: "box".into(), values: values.clone() };
+    let mut layout = Layout::new();
+    for first in (0..count).step_by(2_000) {
+        let some = (first..count.min(first + 2_000)).map(create).collect();
+        layout.author(Writer::from_random(1), 1, &Request::Batch(some)).unwrap();
+    }
+    layout
+}
+
+#[test]
+fn an_edit_that_no_server_could_settle_in_its_memory_is_refused_and_its_parts_are_not() {
+    let text = |letter: &str| Value::Text(letter.repeat(MAX_TEXT_BYTES));
+    let mut layout = boxes(26_000, vec![("label".into(), text("a"))]);
+    let delete = |n| Request::Delete { shape: format!("s{n}") };
+    let relabel = |n| Request::Set { values: vec![(format!("s{n}.label"), text("b"))] };
+    let fill =
+        |n| Request::Set { values: (0..64).map(|k| (format!("s{n}.f{k}"), Value::Number(1))).collect() };
+    let digest = layout.digest();
+    for (count, each) in [(26_000, &delete as &dyn Fn(usize) -> Request), (8_000, &relabel), (26_000, &fill)]
+    {
+        let batch = |count| Request::Batch((0..count).map(each).collect());
+        let refusal = layout.author(Writer::from_random(2), 2, &batch(count)).map(drop).unwrap_err();
+        assert!(refusal.reason == Reason::Limit && refusal.message.ends_with("2 parts or more"), "{refusal}");
+        assert_eq!(layout.digest(), digest);
+        layout.clone().author(Writer::from_random(2), 2, &batch(count / 2)).unwrap();
+    }
+}

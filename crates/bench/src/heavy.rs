@@ -7,8 +7,8 @@ use loft_layout::{Edit, Layout, Request, Ruling, Sign, Value, Writer, attribute_
 use loft_record::{Record, Terms};
 use loft_settlement::{Library, Retention, Trailing};
 
-/// On a ship of 250,000 shapes, so many writes to each are the most parts that an edit may have.
-const WRITES: usize = 15;
+/// On a ship of 250,000 shapes, so many writes to each are about the most that an edit may have.
+const WRITES: usize = 5;
 const TERMS: Terms =
     Terms { forgotten_us: 0, budget_bytes: u64::MAX, changes_bytes: u64::MAX, run_bytes: 1 << 20 };
 const SECOND_US: u64 = 1_000_000;

@@ -24,7 +24,7 @@ pub use crate::field::{HIDDEN, PIPE_KIND, RECORDED_RANKS, shorthand};
 pub use crate::freezes::{Missing, Original, OriginalTie};
 pub use crate::keeps::{Slot, stands_for_write};
 pub use crate::names::ops_naming;
-pub use crate::records::{AttrRecord, ConstraintRecord, ShapeRecord};
+pub use crate::records::{AttrRecord, Bulk, ConstraintRecord, ShapeRecord};
 pub use crate::registry::derived;
 pub use crate::twins::{Lineage, MOST_MOVES, STARTS, overlap};
 pub use crate::unwritten::UNWRITTEN;

@@ -46,7 +46,45 @@ pub struct ConstraintRecord {
     pub(crate) gap: i64,
 }
 
+/// About how large a constraint or a check is when it is written out.
+#[derive(Clone, Copy)]
+pub struct Bulk {
+    /// With its shapes' ids and identities.
+    pub bytes: usize,
+    /// How many shapes it names.
+    pub shapes: usize,
+}
+
+impl Bulk {
+    fn of(name: &str, template: &Template, shapes: usize) -> Self {
+        const BYTES_A_SHAPE: usize = 60;
+        Self { bytes: name.len() + template.size_bytes() + BYTES_A_SHAPE * shapes, shapes }
+    }
+}
+
+impl ConstraintRecord {
+    /// How large it is.
+    pub fn bulk(&self) -> Bulk {
+        Bulk::of(&self.name, &self.template, self.shapes.len())
+    }
+}
+
+impl crate::raw::CheckRecord {
+    /// How large it is.
+    pub fn bulk(&self) -> Bulk {
+        Bulk::of(&self.name, &self.compiled.template, self.shapes.len())
+    }
+}
+
 impl ShapeRecord {
+    /// About how large it is when it is stored.
+    pub fn size_bytes(&self) -> usize {
+        const BYTES_AN_ATTRIBUTE: usize = 24;
+        let text = |it: &AttrRecord| if let Value::Text(text) = &it.written { text.len() } else { 0 };
+        let attrs = self.attrs.iter().map(|it| BYTES_AN_ATTRIBUTE + it.field.name().len() + text(it));
+        self.name.len() + self.kind.len() + attrs.sum::<usize>()
+    }
+
     /// The identity of the first of its line.
     pub fn origin(&self) -> Id {
         let origin = self.attrs.iter().find_map(|it| match &it.written {

@@ -10,6 +10,7 @@ use loft_layout::raw::{ConstraintRecord, ShapeRecord, Slot, UNWRITTEN};
 use loft_layout::{Edit, Id, Layout, Op, Priority, Value, Writer};
 use loft_solver::{Con, Rank};
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use crate::Encoded;
 use crate::deferred::Deferred;
@@ -60,7 +61,7 @@ pub(crate) struct Sharing {
     settled_us: u64,
     /// Each writer's latest gesture, and the first edit of that.
     gestures: FxHashMap<Writer, (u32, Priority)>,
-    runs: FxHashMap<Place, Vec<Run>>,
+    runs: FxHashMap<Place, Box<SmallVec<[Run; 1]>>>,
     /// By each attribute that their constraints could adjust.
     endings: FxHashMap<Place, Vec<Arc<Ending>>>,
     /// Whether texts count as numbers do, as they did up to level 8.
@@ -194,7 +195,7 @@ impl Sharing {
             if !upstream.insert(place.clone()) {
                 continue;
             }
-            for Run { gesture, last, before } in self.runs.get(&place).into_iter().flatten() {
+            for Run { gesture, last, before } in self.runs.get(&place).into_iter().flat_map(|it| it.iter()) {
                 add(
                     *gesture,
                     [*last; 2],

@@ -85,6 +85,11 @@ impl Draft<'_> {
         Ok(())
     }
 
+    /// The ops that take the doomed shapes away, unless they have been applied.
+    pub(super) fn postponed(&self) -> &[Op] {
+        &self.ops[self.doomed.ops.clone()]
+    }
+
     pub(super) fn remove_named(&mut self, name: &str) -> Result<(), Refusal> {
         let unknown = || Refusal::new(Reason::Unknown, format!("there is no constraint {name:.80}"));
         let con = self.layout.raw().constraint_named(name);
