@@ -106,6 +106,9 @@ pub trait LayoutPiping {
     /// and the breaches of its freezes.
     fn problems_around(&self, slots: &[u32]) -> Vec<Problem>;
 
+    /// The whole list, unless a problem `is_sought`. Then it stops soon, and gives some that include such a one.
+    fn problems_until(&self, is_sought: impl Fn(&Problem) -> bool + Sync) -> Vec<Problem>;
+
     /// How many parts the search for problems has, for a caller that must not be held up by all of it.
     fn problem_parts(&self) -> usize;
 
@@ -133,6 +136,10 @@ impl LayoutPiping for Layout {
         let index = Plant::of(self).all_surroundings();
         let is_wanted = Plant::of(self).within_reach_of(&index, slots);
         Plant::searching(self).problems(&index, |slot| is_wanted.as_ref().is_none_or(|it| it[slot as usize]))
+    }
+
+    fn problems_until(&self, is_sought: impl Fn(&Problem) -> bool + Sync) -> Vec<Problem> {
+        Plant::searching(self).problems_until(&Atlas::of(self), |_| true, is_sought)
     }
 
     fn problem_parts(&self) -> usize {

@@ -1,5 +1,8 @@
 //! The search for problems, part by part.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
 use loft_layout::{Crew, Field, ShapeView};
 use loft_solver::Con;
 
@@ -41,10 +44,21 @@ impl Plant<'_> {
         index: &(dyn Nearby + Sync),
         is_wanted: impl Fn(u32) -> bool + Sync,
     ) -> Vec<Problem> {
-        let parts = self.layout.problem_parts();
+        self.problems_until(index, is_wanted, |_| false)
+    }
+
+    /// The same, but it begins no further part once it has found a problem that is sought.
+    pub(crate) fn problems_until(
+        self,
+        index: &(dyn Nearby + Sync),
+        is_wanted: impl Fn(u32) -> bool + Sync,
+        is_sought: impl Fn(&Problem) -> bool + Sync,
+    ) -> Vec<Problem> {
+        let (parts, has_found) = (self.layout.problem_parts(), AtomicBool::new(false));
         let search = |first: usize| {
-            let job = first..parts.min(first + JOB_PARTS);
-            Vec::from_iter(job.flat_map(|part| self.problems_in(index, part, &is_wanted)))
+            let job = (first..parts.min(first + JOB_PARTS)).take_while(|_| !has_found.load(Relaxed));
+            let found = job.flat_map(|part| self.problems_in(index, part, &is_wanted));
+            Vec::from_iter(found.inspect(|it| _ = has_found.fetch_or(is_sought(it), Relaxed)))
         };
         let jobs = Vec::from_iter((0..parts).step_by(JOB_PARTS));
         let found = Crew::for_items(self.layout.shape_count()).share(jobs, search);

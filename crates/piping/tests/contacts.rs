@@ -344,3 +344,11 @@ fn a_fitting_on_the_deck_at_the_head_of_a_riser_leaves_an_elbow_below_whole() {
     let yard = yard.put("F", "valve", [2400, 0], UPRIGHT_VALVE).tie("F.cx = B.x1").tie("F.cy = B.y1");
     assert_eq!(yard.say("M.deck", "3").say("B.deck", "4").say("F.deck", "4").cuts("M"), "2400");
 }
+
+#[test]
+fn a_search_for_one_problem_stops_with_the_part_that_has_it_and_else_lists_all() {
+    let layout = Yard::with_pile(300).0;
+    let (all, few) = (layout.problems(), layout.problems_until(|_| true));
+    assert!(!few.is_empty() && few.len() < all.len() / 4 && few.iter().all(|it| all.contains(it)));
+    assert_eq!(layout.problems_until(|_| false), all);
+}

@@ -18,14 +18,15 @@ pub struct Accepted {
     pub message: String,
 }
 
-/// What a release records of some problems, or else those that `names` does not accept. A check's id is a name too.
+/// Whether some names accept a problem. A check's id is a name too.
+pub fn is_accepted(problem: &Problem, names: &BTreeSet<String>) -> bool {
+    names.contains(&problem.name()) || problem.kind == ProblemKind::Check && names.contains(&problem.subject)
+}
+
+/// What a release records of some problems, or else those that `names` does not accept.
 pub fn accept(mut problems: Vec<Problem>, names: &BTreeSet<String>) -> Result<Vec<Accepted>, Vec<Problem>> {
-    let is_accepted = |problem: &Problem| {
-        names.contains(&problem.name())
-            || problem.kind == ProblemKind::Check && names.contains(&problem.subject)
-    };
-    if !problems.iter().all(is_accepted) {
-        problems.retain(|problem| !is_accepted(problem));
+    if !problems.iter().all(|it| is_accepted(it, names)) {
+        problems.retain(|it| !is_accepted(it, names));
         return Err(problems);
     }
     let mut size_bytes = 0;

@@ -23,7 +23,7 @@ mod returns;
 mod split;
 mod vault;
 
-pub use acceptance::{Accepted, accept};
+pub use acceptance::{Accepted, accept, is_accepted};
 pub use compare::{compare, compare_parts, compare_with_present};
 pub use digest::{Digest, digest_of_file};
 pub use record::{

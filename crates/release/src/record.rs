@@ -123,27 +123,27 @@ pub struct Contents {
 impl Contents {
     /// Works them out.
     pub fn of(layout: &Layout) -> Self {
-        Self::with_problems(layout).0
+        let (contents, problems) = Crew::for_items(layout.shape_count())
+            .both(|| Self::unsearched(layout), || layout.problems().len());
+        Self { problems, ..contents }
     }
 
-    /// The same, and the problems that they count.
-    pub fn with_problems(layout: &Layout) -> (Self, Vec<Problem>) {
-        let digests = || (Digest::of_export(layout), Digest(layout.digest()));
-        let ((digest, state), problems) =
-            Crew::for_items(layout.shape_count()).both(digests, || layout.problems());
-        let contents = Self {
+    /// The same with no problem counted.
+    pub fn unsearched(layout: &Layout) -> Self {
+        let (digest, state) = Crew::for_items(layout.shape_count())
+            .both(|| Digest::of_export(layout), || Digest(layout.digest()));
+        Self {
             digest,
             state,
             shapes: layout.shape_count(),
             constraints: layout.constraints().filter(|constraint| constraint.output().is_some()).count(),
             checks: layout.check_count(),
-            problems: problems.len(),
-        };
-        (contents, problems)
+            problems: 0,
+        }
     }
 
-    /// Those of a part of the same layout, which has so many problems.
-    pub fn of_part(self, layout: &Layout, part: &Query, problems: usize) -> Self {
+    /// Those of a part of the same layout, with no problem counted.
+    pub fn of_part(self, layout: &Layout, part: &Query) -> Self {
         let mut is_in = vec![false; layout.shape_slots() as usize];
         part.shapes(layout).for_each(|shape| is_in[shape.slot() as usize] = true);
         let holds = |shape: ShapeView| is_in[shape.slot() as usize];
@@ -156,7 +156,7 @@ impl Contents {
                 .filter(|it| it.output().is_some() && it.shapes().all(holds))
                 .count(),
             checks: layout.checks().filter(|it| it.shapes().all(holds)).count(),
-            problems,
+            problems: 0,
         }
     }
 }

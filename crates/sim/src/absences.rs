@@ -157,7 +157,10 @@ impl World<'_> {
             Stage::Asking(answer) => match answer.try_recv() {
                 Ok(interim) => {
                     errand.stage = Stage::Canvassing(server.extent().0.rulings);
-                    server.handle_change(now, Change { id, writes: vec![Point::Interim.write()] });
+                    server.handle_change(
+                        now,
+                        Change { id, writes: Point::Interim.writes(loft_wire::Level::own()) },
+                    );
                     self.note_answer(interim);
                     errand.require_all_in(self.absences.answers.last().expect("it has been noted"))?;
                 }

@@ -49,7 +49,7 @@ pub fn naming(register: &Register, name: Bytes) -> Vec<Write> {
 
 pub fn watch_points(workers: &mut [Worker]) -> Points {
     let (sender, points) = mpsc::channel();
-    workers[Lane::Trailing as usize].watch_points(move |layout, ruling| {
+    workers[Lane::Trailing as usize].watch_points(move |layout, ruling, _| {
         let mut layout = layout.clone();
         layout.solve();
         _ = sender.send((ruling, name_of(&layout), layout.has_misfit()));
@@ -80,7 +80,8 @@ impl World<'_> {
         else {
             self.releases.attempt =
                 Some(Attempt { leader, rulings: server.extent().0.rulings, roster: roster.version });
-            server.handle_change(now, Change { id, writes: vec![Point::Settled.write()] });
+            let writes = Point::Settled.writes(register.level().unwrap_or(loft_wire::Level::own()));
+            server.handle_change(now, Change { id, writes });
             return Ok(());
         };
         match server.canvass(rulings, &[]) {

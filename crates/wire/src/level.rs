@@ -54,6 +54,8 @@ impl Level {
     pub const RACKS: Self = Self(8);
     /// The first at which a ledger merges a connection's deposits, and packs their edits.
     pub const MERGED_DEPOSITS: Self = Self(8);
+    /// The first at which only the server that leads a release lists its problems.
+    pub const UNSEARCHED_POINTS: Self = Self(9);
     /// The first at which a sign-in that came with no refresh token has a grant.
     pub const GRANTS_FOR_ALL: Self = Self(9);
     /// The first at which word of a sign-in is no slip.

@@ -1,10 +1,9 @@
 //! Making a release. Any server can lead this, and if it stops part-way there is simply no release.
 //!
 //! 1. It waits until it has all that any site had saved, and until a cut takes all that in.
-//! 2. It makes a point, after that cut, once it can see no problem that is not accepted. A drag's problems pass by themselves.
-//!    For the whole layout it looks first only if problems have just stopped one.
+//! 2. It makes points, after that cut, until it finds no problem at one that is not accepted. A drag's problems pass by themselves.
 //! 3. It waits until a majority of every site have found the same there or at one later point, and have it on disk.
-//! 4. It writes the name in the register, unless that has it already. If the point has such a problem, it starts again at 2.
+//! 4. It writes the name in the register, unless that has it already. If a later point has such a problem, it starts again at 2.
 //!
 //! One that does without some sites goes by the others at each step, and its point is an [interim](loft_server::Interim).
 //!
@@ -12,35 +11,32 @@
 //! under the roster that was counted by, so no change can retire every holder of the file. Under another, it
 //! starts again at 2.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::http::StatusCode;
 use loft_access::{Role, User};
 use loft_api::Problem;
-use loft_exchange::{Absence, FacingRule, state_facings};
+use loft_exchange::Absence;
 use loft_formats::with_problems;
 use loft_layout::Layout;
 use loft_piping::ProblemKind;
 use loft_query::Query;
-use loft_release::{Contents, Entry, Release, key_of, utc};
+use loft_release::{Contents, Entry, Release, key_of};
 use loft_roster::Stage;
 use loft_server::{Agreement, Found, Point, Register, RegisterError, Roster, Server, Write, short_sites};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::releases::with_stored;
+use super::seeking::{Sound, Wanted, seek};
+use super::vigil::Vigil;
 use super::{POLL_INTERVAL, absence, inspect, inspect_mut, inspect_until, returns};
 use crate::process::Node;
 
 const SETTLING_PATIENCE: Duration = Duration::from_secs(20);
 pub(super) const FINDING_PATIENCE: Duration = Duration::from_secs(90);
-/// While people edit, a problem may stand for the first of these, and others may take its place for the second.
-const PROBLEM_PATIENCE: Duration = Duration::from_secs(10);
-const LULL_PATIENCE: Duration = Duration::from_secs(60);
-const POINT_INTERVAL: Duration = Duration::from_secs(20);
-const LOOK_INTERVAL: Duration = Duration::from_millis(500);
+pub(super) const POINT_INTERVAL: Duration = Duration::from_secs(20);
 /// One change of servers has three rosters, and other releases can get in the way too.
 const ATTEMPTS: usize = 16;
 /// A refusal lists so many problems, and its message has the first few.
@@ -65,45 +61,15 @@ pub(super) async fn make(
     })?;
     require_free(&*node.register.read().map_err(register_problem)?, &name)?;
     let sought = settle(node, without).await?;
-    let (mut listings, deadline) = (node.listing.subscribe(), Instant::now() + LULL_PATIENCE);
-    let mut vigil = Vigil::until(deadline);
-    for attempt in 1..=ATTEMPTS {
-        // A look at the whole layout costs about as much as the point that it might spare.
-        if part.is_some() || attempt > 1 || node.past.has_met_problems.load(Relaxed) {
-            lull(node, part.as_ref(), accept, &mut vigil).await?;
-        }
+    let (mut listings, mut vigil) = (node.listing.subscribe(), Vigil::default());
+    for _ in 0..ATTEMPTS {
         let listing = listings.borrow_and_update().clone();
         let (roster, version) = (&listing.roster, listing.roster.version);
         let has_context = crate::level::known(node) >= loft_wire::Level::CONTEXTS;
-        let (time, contents) = tokio::select! {
-            found = find(node, roster, without) => found?,
+        let wanted = Arc::new(Wanted { part: part.clone(), accept: accept.clone(), has_context });
+        let Sound { time, contents, doubt, accepted } = tokio::select! {
+            sound = seek(node, roster, without, &wanted, &mut vigil) => sound?,
             _ = listings.wait_for(|it| it.roster.version != version) => continue,
-        };
-        let examined = node.past.points.take_problems(contents.state);
-        let (contents, problems, doubt) = match part.clone() {
-            None if contents.problems == 0 => (contents, Vec::new(), None),
-            None if let Some(problems) = examined => (contents, problems, None),
-            part => {
-                with_stored(node, contents.state, move |layout| {
-                    if !has_context {
-                        layout.read_as_in_0_6_0();
-                    }
-                    let problems = survey(layout, part.as_ref())?;
-                    part.iter().for_each(|part| state_facings(layout, part, FacingRule::SeatsFirst));
-                    let contents =
-                        part.iter().fold(contents, |all, part| all.of_part(layout, part, problems.len()));
-                    Ok::<_, Problem>((contents, problems, part.and_then(|part| part.doubt(layout))))
-                })
-                .await??
-            }
-        };
-        let accepted = loft_release::accept(problems, accept);
-        if part.is_none() {
-            node.past.has_met_problems.store(accepted.is_err(), Relaxed);
-        }
-        let accepted = match accepted {
-            Err(_) if attempt < ATTEMPTS && Instant::now() < deadline => continue,
-            outcome => outcome.map_err(unaccepted)?,
         };
         let sites = roster.servers(Stage::is_old).map(|server| roster.node(server).site);
         let sites = BTreeSet::from_iter(sites).into_iter().filter(|it| !without.contains(it)).collect();
@@ -158,65 +124,7 @@ async fn absence_of(node: &Arc<Node>, found: Option<Found>, contents: &Contents)
     }
 }
 
-/// What has been seen while waiting for problems to pass.
-struct Vigil {
-    deadline: Instant,
-    seen_since: BTreeMap<String, Instant>,
-    /// The time of the latest edit at the first look.
-    first_edit_us: Option<u64>,
-}
-
-impl Vigil {
-    fn until(deadline: Instant) -> Self {
-        Self { deadline, seen_since: BTreeMap::new(), first_edit_us: None }
-    }
-
-    /// Says whether to give up: nobody has edited since the first look, a problem has stood for long, or time is up.
-    fn look(&mut self, now: Instant, edit_us: u64, problems: impl Iterator<Item = String>) -> bool {
-        self.seen_since =
-            problems.map(|name| self.seen_since.remove_entry(&name).unwrap_or((name, now))).collect();
-        let is_idle = self.first_edit_us == Some(edit_us);
-        self.first_edit_us.get_or_insert(edit_us);
-        is_idle
-            || self.seen_since.values().any(|&since| now >= since + PROBLEM_PATIENCE)
-            || now >= self.deadline
-    }
-}
-
-/// Waits for the live layout to have only accepted problems. Every server stores a point, so a foreseen refusal makes none.
-async fn lull(
-    node: &Arc<Node>,
-    part: Option<&Query>,
-    accept: &BTreeSet<String>,
-    vigil: &mut Vigil,
-) -> Result<(), Problem> {
-    loop {
-        let part = part.cloned();
-        let look = move |layout: &mut Layout| (survey(layout, part.as_ref()), layout.latest_time());
-        let (problems, edit_us) = crate::live::of(node).with_copy(look).await?;
-        // Only unsettled constraints wait.
-        let problems = problems?.into_iter().filter(|it| it.kind != ProblemKind::Waiting).collect();
-        let problems = loft_release::accept(problems, accept).err().unwrap_or_default();
-        let is_hopeless = vigil.look(Instant::now(), edit_us, problems.iter().map(|it| it.name()));
-        if problems.is_empty() {
-            return Ok(());
-        } else if is_hopeless {
-            return Err(unaccepted(problems));
-        }
-        sleep(LOOK_INTERVAL).await;
-    }
-}
-
-/// The problems of what is to be released, unless that is a part with no shapes.
-fn survey(layout: &Layout, part: Option<&Query>) -> Result<Vec<loft_piping::Problem>, Problem> {
-    if let Some(part) = part.filter(|part| part.shapes(layout).next().is_none()) {
-        let doubt = part.doubt(layout).map(|doubt| format!(", and {doubt}")).unwrap_or_default();
-        return Err(refused("empty", format!("nothing was released: no shape matches the query{doubt}")));
-    }
-    Ok(loft_release::problems_of(layout, part))
-}
-
-fn unaccepted(problems: Vec<loft_piping::Problem>) -> Problem {
+pub(super) fn unaccepted(problems: Vec<loft_piping::Problem>) -> Problem {
     let mut lines = vec![match problems.len() {
         1 => "nothing was released: mend this problem, or accept it by name".into(),
         count => format!("nothing was released: mend these {count} problems, or accept them by name"),
@@ -242,8 +150,12 @@ fn require_free(register: &Register, name: &str) -> Result<(), Problem> {
     Err(refused("exists", message))
 }
 
-/// Makes a point. Returns its time, and what enough servers have stored there.
-async fn find(node: &Node, roster: &Roster, without: &[String]) -> Result<(String, Contents), Problem> {
+/// Returns how many rulings there are so far.
+pub(super) async fn require_servers(
+    node: &Node,
+    roster: &Roster,
+    without: &[String],
+) -> Result<u64, Problem> {
     let status = inspect(node, Server::status).await?;
     let is_up = |it: usize| roster.seats[it].stage.is_old() || it == node.seat() || status.reaches(it);
     if let Some(site) = short_sites(roster, without, is_up).first() {
@@ -251,8 +163,16 @@ async fn find(node: &Node, roster: &Roster, without: &[String]) -> Result<(Strin
             "site {site} is getting new servers, and too few of them are up to store it"
         )));
     }
-    make_point(node, without).await?;
-    let time = utc(inspect(node, Server::date_us).await?);
+    Ok(status.visible.rulings)
+}
+
+/// What enough servers have stored at a point after so many rulings.
+pub(super) async fn find(
+    node: &Node,
+    roster: &Roster,
+    without: &[String],
+    rulings: u64,
+) -> Result<Contents, Problem> {
     let repeat = async {
         // An interim can come to nothing, as when a server takes over a peer's trailing copy.
         while !without.is_empty() {
@@ -262,13 +182,14 @@ async fn find(node: &Node, roster: &Roster, without: &[String]) -> Result<(Strin
         std::future::pending().await
     };
     tokio::select! {
-        contents = agreement(node, roster, without, status.visible.rulings) => Ok((time, contents?)),
+        contents = agreement(node, roster, without, rulings) => contents,
         failure = repeat => failure,
     }
 }
 
-async fn make_point(node: &Node, without: &[String]) -> Result<u64, Problem> {
-    node.register.write(vec![Point::without(without).write()]).await.map_err(|error| match error {
+pub(super) async fn make_point(node: &Node, without: &[String]) -> Result<u64, Problem> {
+    let level = node.register.level().unwrap_or(loft_wire::Level::own().lowest_spoken());
+    node.register.write(Point::without(without).writes(level)).await.map_err(|error| match error {
         RegisterError::NoArbiter => late("no arbiter answered: that takes a majority of all servers".into()),
         error => register_problem(error),
     })
@@ -339,11 +260,11 @@ async fn agreement(
     }
 }
 
-fn refused(reason: &str, message: String) -> Problem {
+pub(super) fn refused(reason: &str, message: String) -> Problem {
     Problem::new(StatusCode::CONFLICT, reason, message)
 }
 
-fn late(cause: String) -> Problem {
+pub(super) fn late(cause: String) -> Problem {
     Problem::new(StatusCode::GATEWAY_TIMEOUT, "timeout", format!("nothing was released: {cause}"))
 }
 
@@ -355,31 +276,5 @@ pub(super) fn register_problem(error: RegisterError) -> Problem {
             refused("limit", "the cluster has no room for another release's record".into())
         }
         _ => refused("conflict", error.to_string()),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// The look at which it gives up, given each one's latest edit and problem.
-    fn refused_at(seen: impl Fn(u32) -> (u32, u32)) -> Option<u32> {
-        let start = Instant::now();
-        let mut vigil = Vigil::until(start + LULL_PATIENCE);
-        (0..1000).find(|&look| {
-            let (edit_us, problem) = seen(look);
-            vigil.look(start + LOOK_INTERVAL * look, edit_us.into(), [problem.to_string()].into_iter())
-        })
-    }
-
-    #[test]
-    fn a_pause_in_a_drag_does_not_cut_the_wait_short() {
-        assert_eq!([refused_at(|_| (0, 0)), refused_at(|look| (look.min(1), 0))], [Some(1), Some(20)]);
-    }
-
-    #[test]
-    #[should_panic(expected = "refused for a passing problem")]
-    fn problems_that_each_last_a_moment_never_refuse_a_release() {
-        assert_eq!(refused_at(|look| (look, look)), None, "refused for a passing problem");
     }
 }

@@ -19,15 +19,16 @@ mod restores;
 pub(crate) mod returns;
 mod rewinding;
 mod seeds;
+mod seeking;
 mod sister;
 mod unseen;
 mod upgrade;
 mod upkeep;
+mod vigil;
 mod writers;
 
 use std::io;
 use std::path::Path;
-use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, MutexGuard, RwLock};
 use std::time::Duration;
 
@@ -67,8 +68,6 @@ pub(crate) struct Past {
     rewinding: rewinding::Shared,
     layout_turns: Turns,
     making_turns: Semaphore,
-    /// Whether problems stopped the last release of the whole layout that this server led.
-    has_met_problems: AtomicBool,
     history_turn: Arc<Semaphore>,
     vault_turns: Arc<Semaphore>,
     inventory: Mutex<Inventory>,
@@ -90,7 +89,6 @@ impl Default for Past {
             rewinding: rewinding::Shared::default(),
             layout_turns: Turns::new(LAYOUT_TURNS),
             making_turns: Semaphore::new(MAKING_TURNS),
-            has_met_problems: AtomicBool::new(false),
             history_turn: Semaphore::new(1).into(),
             vault_turns: Semaphore::new(VAULT_TURNS).into(),
             inventory: Mutex::default(),

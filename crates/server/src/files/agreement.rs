@@ -11,11 +11,13 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use loft_roster::{Roster, Stage};
+use loft_wire::Level;
 use serde::{Deserialize, Serialize};
 
 use crate::{Decision, Write};
 
 const KEPT_FINDINGS: usize = 64;
+const UNSEARCHED_KEY: &str = "points/unsearched";
 
 /// Which state a point stands for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,18 +34,29 @@ impl Point {
         if sites.is_empty() { Self::Settled } else { Self::Interim }
     }
 
-    /// The change that makes one. It removes a key that is not there, so it leaves nothing in the register.
-    pub fn write(self) -> Write {
-        Write { key: self.key().into(), expected: None, value: None }
+    /// The change that makes one. It removes keys that are not there, so it leaves nothing in the register.
+    pub fn writes(self, level: Level) -> Vec<Write> {
+        let keys =
+            [self.key()].into_iter().chain((level >= Level::UNSEARCHED_POINTS).then_some(UNSEARCHED_KEY));
+        keys.map(|key| Write { key: key.into(), expected: None, value: None }).collect()
+    }
+
+    /// Whether a finding at a ruling's point counts the whole layout's problems. Release 0.6.0 goes by that count.
+    pub fn counts_problems(decision: &Decision) -> bool {
+        !names(decision, UNSEARCHED_KEY)
     }
 
     pub(crate) fn is_made_by(self, decision: &Decision) -> bool {
-        decision.changes.iter().flat_map(|change| &change.writes).any(|write| write.key == self.key())
+        names(decision, self.key())
     }
 
     fn key(self) -> &'static str {
         ["points/next", "points/interim"][self as usize]
     }
+}
+
+fn names(decision: &Decision, key: &str) -> bool {
+    decision.changes.iter().flat_map(|change| &change.writes).any(|write| write.key == key)
 }
 
 /// What one server found at a point.

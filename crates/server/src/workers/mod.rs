@@ -397,8 +397,8 @@ impl Worker {
 
     /// Whenever the trailing copy comes to a [point](crate::Point::Settled), shows `watcher` the copy before that ruling, and the
     /// ruling's number. While the copy is [torn](Trailing::is_torn), a later ruling stands in for that. Every server that works
-    /// through it shows the same.
-    pub fn watch_points(&mut self, watcher: impl FnMut(&Layout, u64) + Send + 'static) {
+    /// through it shows the same. Last comes whether the point [counts problems](crate::Point::counts_problems).
+    pub fn watch_points(&mut self, watcher: impl FnMut(&Layout, u64, bool) + Send + 'static) {
         if let Some(Machine::Trailing(settler)) = &mut self.machine {
             settler.point_watcher = Some(Box::new(watcher));
         }

@@ -42,7 +42,7 @@ const FILING_BYTES: usize = 32 << 20;
 const SPILLS_IN_A_WINDOW: usize = 32;
 
 type Watcher = Box<dyn FnOnce(&Trailing, &Place, &Record) + Send>;
-type PointWatcher = Box<dyn FnMut(&Layout, u64) + Send>;
+type PointWatcher = Box<dyn FnMut(&Layout, u64, bool) + Send>;
 
 #[derive(Debug)]
 pub(crate) enum TrailingTask {
@@ -170,8 +170,8 @@ pub(crate) struct Settler {
     watchers: Vec<(u64, Watcher)>,
     /// Each waits for a layout that is not torn.
     readers: Vec<Watcher>,
-    /// Whether a point does.
-    is_point_due: bool,
+    /// If a point does, whether the last one [counts problems](Point::counts_problems).
+    due_point: Option<bool>,
     /// Once that has been looked at since the last cut.
     is_torn: Option<bool>,
     pub point_watcher: Option<PointWatcher>,
@@ -206,7 +206,7 @@ impl Settler {
             rebuilds: BTreeSet::new(),
             watchers: Vec::new(),
             readers: Vec::new(),
-            is_point_due: false,
+            due_point: None,
             is_torn: None,
             point_watcher: None,
             interim: Keeper::default(),
@@ -262,7 +262,7 @@ impl Settler {
     }
 
     fn is_awaited(&self) -> bool {
-        self.is_point_due || !self.readers.is_empty()
+        self.due_point.is_some() || !self.readers.is_empty()
     }
 
     fn show_readers(&mut self) {
@@ -273,10 +273,10 @@ impl Settler {
             return;
         }
         self.readers.drain(..).for_each(|reader| reader(&self.trailing, &self.place, &self.record));
-        if std::mem::take(&mut self.is_point_due)
+        if let Some(counts_problems) = self.due_point.take()
             && let Some(watcher) = &mut self.point_watcher
         {
-            watcher(self.trailing.layout(), self.place.done.rulings + 1);
+            watcher(self.trailing.layout(), self.place.done.rulings + 1, counts_problems);
         }
     }
 
@@ -519,7 +519,7 @@ impl Settler {
 
     fn begin(&mut self, decision: &Decision) -> Result<(), Failure> {
         if self.point_watcher.is_some() && Point::Settled.is_made_by(decision) {
-            self.is_point_due = true;
+            self.due_point = Some(Point::counts_problems(decision));
             self.show_readers();
         }
         decision.cut.as_ref().inspect(|cut| self.trailing.set_watching(cut.terms.is_some()));

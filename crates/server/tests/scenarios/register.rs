@@ -131,3 +131,13 @@ fn a_briefing_ends_though_sites_are_silent() {
         assert_eq!(cluster.server(8).lapse(), None);
     }
 }
+
+#[test]
+fn a_release_at_level_9_spares_servers_the_search_and_one_at_level_8_does_not() {
+    let counts = [8, 9].map(|level| {
+        let writes = loft_server::Point::Settled.writes(loft_wire::Level(level));
+        let changes = vec![loft_server::Change { id: 1, writes }];
+        loft_server::Point::counts_problems(&loft_server::Decision { changes, ..Default::default() })
+    });
+    assert_eq!(counts, [true, false]);
+}

@@ -50,11 +50,11 @@ fn states_read(is_raised: bool, offline: Request, meanwhile: &[Request], room: R
     for server in cluster.servers() {
         let sender = sender.clone();
         cluster.parts(server).1[Lane::Trailing as usize]
-            .watch_points(move |layout, ruling| _ = sender.send((ruling, layout.clone())));
+            .watch_points(move |layout, ruling, _| _ = sender.send((ruling, layout.clone())));
     }
     for step in 0..20 {
         cluster.edit(west, set("C.y", step));
-        cluster.ask(0, vec![Point::Settled.write()]);
+        cluster.ask(0, Point::Settled.writes(loft_wire::Level::own()));
         answers.extend(cluster.servers().map(|server| read(&mut cluster, server)));
         cluster.run(SECOND / 10);
     }
