@@ -20,3 +20,10 @@ fn a_whole_ship_is_deleted_untied_frozen_or_thawed_in_the_memory_that_a_server_h
         assert!(bytes < 5_200, "{kind:?} takes {bytes} bytes for each shape");
     }
 }
+
+#[test]
+#[should_panic(expected = "lost writes take")]
+fn so_is_a_list_of_every_shape_that_comes_after_their_deletion() {
+    let bytes = bytes_a_shape(Kind::Lose);
+    assert!(bytes < 5_200, "lost writes take {bytes} bytes for each shape");
+}
