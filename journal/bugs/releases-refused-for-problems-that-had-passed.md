@@ -19,4 +19,4 @@ Beside the script, one sample in 30 of a ship had no problem, and some stood for
 
 **Cost.** A refused release of a part now makes a point too, and each point that a server examines leaves a file for an hour. A refusal within 4 s of the last edit waits for the rest of those.
 
-**Still open.** If no settled state in 60 s is sound, the release is refused.
+**Still open.** If no settled state in 60 s is sound, the release is refused. The same run then refused one of eight, after 66 s.
