@@ -440,6 +440,14 @@ fn a_bound_lifts_a_pipe_that_has_no_heights() {
     assert_eq!(plant.at("P.z1"), 500.0);
 }
 
+/// Release 0.6.0 takes a check for a bound only if its marks end it.
+#[test]
+fn a_bounds_key_is_among_its_marks() {
+    let rule = cleared().0.check("c").unwrap().rule();
+    let key = rule.strip_prefix("(B.x) - (A.right + 600) >= 0 + 0 * (B.x + 0 * ").unwrap();
+    assert!(key.strip_suffix(')').unwrap().parse::<u64>().is_ok(), "{rule}");
+}
+
 /// `Σ weight × x`, how that compares with a constant, and the constant.
 type Row = (Vec<(usize, i32)>, RelationalOperator, i32);
 

@@ -105,13 +105,14 @@ impl AsTyped {
     /// The rule of its check, if it is between numbers.
     pub fn rule(&self, slack: i64, marks: &[String], key: Option<RelationKey>) -> String {
         let marks = if marks.is_empty() { "0".into() } else { marks.join(" + ") };
+        // Among the marks, a program of level 8 passes over it, and still knows a bound.
+        let marks = key.map(|it| it.added_to(&marks)).unwrap_or(marks);
         let difference = format!("({}) - ({})", self.left, self.right);
-        let rule = match self.sense {
+        match self.sense {
             Sense::Equal => format!("abs({difference}) <= {} + 0 * ({marks})", format_mm(slack)),
             Sense::AtMost => format!("{difference} <= {} + 0 * ({marks})", format_mm(slack)),
             Sense::AtLeast => format!("{difference} >= {} + 0 * ({marks})", format_mm(-slack)),
-        };
-        key.map(|it| it.added_to(&rule)).unwrap_or(rule)
+        }
     }
 
     /// The rule of its check, if it is between texts.
