@@ -39,9 +39,9 @@ So a layout can be read as in 0.6.0. A release's record says whether it is, and 
 
 | ties go by | |
 |---|---|
-| Origin | It keeps nearly all of 0.6.0's names. But a file has no origins, and a pipe that a script makes again has a new one |
+| **Origin** | It is 0.6.0's order for every shape that never came back. A file has no origins, so its lines are in that order, and a part's context says where it goes among them. A pipe that a script makes again has a new one |
 | The id, letter by letter | `P10` comes before `P2`, and a branch `B1` before its header `H`, so most spools would be renamed |
-| **The first number in the id, and then the id** | It is nearly the order of drawing |
+| The first number in the id, and then the id | Tried, and undone. The guess was that it is nearly the order of drawing. A model tester drew `P3` first. The upgrade then moved a frozen block's field weld, so one name meant 2,422 mm in place of 5,076, and gave a shared elbow to the other block, with no problem. An old release's file gave other spools than the release |
 
 | a later spool of a pipe counts | |
 |---|---|

@@ -11,7 +11,7 @@ use loft_piping::{Cutting, Derived, Fittings, Form, Item, Works};
 use loft_query::{Matcher, Query};
 
 use crate::allowances::{allowances_of, remark_on};
-use crate::context::Widened;
+use crate::context::{Widened, same_in};
 use crate::export::parts::{ERROR, guarded, write_rows};
 use crate::spools::Making;
 use crate::{Caveat, Exported, Imprint, Shortfall, lacks};
@@ -202,7 +202,7 @@ impl Bill {
         let (mut counted, mut unplaced) = (shapes.len(), self.unplaced(stock.layout, part, &shapes));
         let wide = Widened::of(stock.layout, &self.lacks);
         let (layout, lacks) = Widened::or(&wide, stock.layout, &self.lacks);
-        let shapes = Vec::from_iter(shapes.iter().filter_map(|it| layout.shape_with(it.id())));
+        let shapes = Vec::from_iter(shapes.iter().filter_map(|&it| same_in(layout, it)));
         let fittings = lacks::fittings(layout, lacks);
         let (own, mut rows) = match (self.listing, since) {
             (Listing::Cuts | Listing::Spools, Some(_)) => {

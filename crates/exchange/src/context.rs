@@ -24,6 +24,24 @@ pub(crate) struct Widened {
     lacks: Vec<Lack>,
 }
 
+/// The field that names the part's oldest shape which is younger than one of its context.
+const BEFORE: &str = "before";
+
+fn by_age<'a>(shapes: impl Iterator<Item = ShapeView<'a>>) -> Vec<ShapeView<'a>> {
+    let mut shapes = Vec::from_iter(shapes);
+    shapes.sort_by_cached_key(ShapeView::origin);
+    shapes
+}
+
+/// A shape as it is in a layout, which is its own or that [widened](Widened).
+pub(crate) fn same_in<'a>(layout: &'a Layout, shape: ShapeView) -> Option<ShapeView<'a>> {
+    if std::ptr::eq(layout, shape.layout()) {
+        layout.shape_at(shape.slot())
+    } else {
+        layout.shape(&shape.name())
+    }
+}
+
 fn import(layout: &mut Layout, file: &[u8]) -> Option<()> {
     let incoming = Incoming::read(Path::new("part.jsonl"), 0, file, ImportOptions::default()).ok()?;
     incoming.plan(layout).ok()?.apply(layout).ok().map(drop)
@@ -36,17 +54,34 @@ impl Widened {
         context.first()?;
         // Another part's file may have brought the same, or have it as its own.
         let mut known = BTreeSet::new();
-        let is_new = |line: &&String| {
-            let line: serde_json::Value = serde_json::from_str(line).unwrap_or_default();
-            match (line["shape"].as_str(), line["constraint"].as_str()) {
-                (Some(id), _) => own.shape(id).is_none() && known.insert((true, id.to_owned())),
-                (_, Some(id)) => own.constraint(id).is_none() && known.insert((false, id.to_owned())),
-                _ => false,
+        let (mut older, mut rest_lines) = (FxHashMap::<_, Vec<_>>::default(), Vec::new());
+        for lack in context {
+            let lines =
+                lack.context.iter().map(|it| (it.as_str(), serde_json::from_str(it).unwrap_or_default()));
+            let lines: Vec<(_, serde_json::Value)> = lines.collect();
+            let next = lines.iter().find_map(|it| own.shape(it.1[BEFORE].as_str()?)).map(|it| it.slot());
+            for (text, line) in &lines {
+                match (line["shape"].as_str(), line["constraint"].as_str()) {
+                    (Some(id), _) if own.shape(id).is_none() && known.insert((true, id.to_owned())) => {
+                        older.entry(next).or_default().push(*text);
+                    }
+                    (None, Some(id))
+                        if own.constraint(id).is_none() && known.insert((false, id.to_owned())) =>
+                    {
+                        rest_lines.push(*text);
+                    }
+                    _ => {}
+                }
             }
-        };
-        let lines =
-            Vec::from_iter(context.iter().flat_map(|it| &it.context).filter(is_new).map(String::as_str));
-        let mut layout = own.clone();
+        }
+        // Ties go by age, so all are made again, each in its turn.
+        let (mut file, mut layout) = (Vec::new(), Layout::new());
+        loft_formats::write_part(own, |_| true, true, &mut file).expect("a vector takes any bytes");
+        let (mut own_lines, mut lines) = (str::from_utf8(&file).ok()?.lines(), Vec::new());
+        for next in by_age(own.shapes()).iter().map(|it| Some(it.slot())).chain([None]) {
+            lines.extend(older.remove(&next).into_iter().flatten().chain(own_lines.next()));
+        }
+        lines.extend(own_lines.chain(rest_lines));
         import(&mut layout, lines.join("\n").as_bytes())?;
         Some(Self { layout, lacks: rest.into_iter().cloned().collect() })
     }
@@ -97,6 +132,8 @@ impl Papers {
 struct Surroundings<'a> {
     fittings: &'a Fittings<'a>,
     is_held: &'a [bool],
+    /// The part's shapes, oldest first.
+    own: Vec<ShapeView<'a>>,
     found: Vec<(ShapeView<'a>, ShapeView<'a>)>,
     /// Each one's place among those.
     places: FxHashMap<u32, usize>,
@@ -118,7 +155,7 @@ impl<'a> Surroundings<'a> {
         }
     }
 
-    /// Each shape has its own line, and those of the constraints that name no shape after it.
+    /// Oldest first. Each shape has its own line, those of the constraints that name no shape found after it, and its age.
     fn lacks(&self) -> Vec<Lack> {
         let lack = |&(shape, pipe): &(ShapeView, ShapeView)| {
             let (mut seen, own) = (FxHashSet::default(), self.places[&shape.slot()]);
@@ -129,10 +166,15 @@ impl<'a> Surroundings<'a> {
             let ties =
                 ties.filter_map(|it| shape.layout().constraint_with(it)).filter(|it| it.shapes().all(is_in));
             let ties = BTreeSet::from_iter(ties.filter_map(constraint_line));
-            let context = [shape_line(shape)].into_iter().chain(ties).collect();
+            let next = self.own.get(self.own.partition_point(|it| it.origin() <= shape.origin()));
+            let age = next.map(|it| serde_json::json!({BEFORE: it.name()}).to_string());
+            let context = [shape_line(shape)].into_iter().chain(ties).chain(age).collect();
             Lack { fitting: shape.name().into(), pipe: pipe.name().into(), span: None, context }
         };
-        self.found.iter().map(lack).collect()
+        by_age(self.found.iter().map(|it| it.0))
+            .iter()
+            .map(|it| lack(&self.found[self.places[&it.slot()]]))
+            .collect()
     }
 }
 
@@ -145,8 +187,14 @@ pub(crate) fn of_part<'a>(
 ) -> Vec<Lack> {
     let own = Vec::from_iter(layout.shapes().filter(|it| is_held[it.slot() as usize]));
     let Some(&first) = own.iter().find(|it| it.kind() == PIPE_KIND) else { return named };
-    let mut around =
-        Surroundings { fittings, is_held, found: Vec::new(), places: FxHashMap::default(), edge: 0 };
+    let mut around = Surroundings {
+        fittings,
+        is_held,
+        own: by_age(own.iter().copied()),
+        found: Vec::new(),
+        places: FxHashMap::default(),
+        edge: 0,
+    };
     around.add(Vec::from_iter(own.iter().map(|&it| (it, if it.kind() == PIPE_KIND { it } else { first }))));
     if around.found.is_empty() {
         return named;

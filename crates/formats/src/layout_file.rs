@@ -138,7 +138,11 @@ pub fn write_part(
     has_numbers: bool,
     mut output: impl Write,
 ) -> io::Result<()> {
-    let shapes = Vec::from_iter(layout.shapes().filter(|&shape| holds(shape)));
+    let mut shapes = Vec::from_iter(layout.shapes().filter(|&shape| holds(shape)));
+    if !layout.is_as_in_0_6_0() {
+        // Ties between pipes go by origin, and a file has only its order to say that.
+        shapes.sort_by_cached_key(ShapeView::origin);
+    }
     let (constraints, mut unsound) = (Vec::from_iter(layout.constraints()), Vec::new());
     let crew = Crew::for_items(shapes.len() + constraints.len());
     let lines = |shapes: &[ShapeView]| joined(shapes.iter().copied().map(shape_line));

@@ -30,7 +30,7 @@ use self::parts::Columns;
 use self::pdf::tiles::{Paper, Reduction};
 use self::sheet::Sheet;
 use crate::Caveat;
-use crate::context::Widened;
+use crate::context::{Widened, same_in};
 use crate::spools::Making;
 
 /// A format that a layout can be written in.
@@ -296,7 +296,7 @@ fn for_the_shop(
     let shapes = layout.shapes().filter(|shape| matcher.as_mut().is_none_or(|it| it.matches(shape.slot())));
     let wide = Widened::of(layout, &options.lacks);
     let (wide, lacks) = Widened::or(&wide, layout, &options.lacks);
-    let making = Making::of(wide, shapes.filter_map(|it| wide.shape_with(it.id())), lacks);
+    let making = Making::of(wide, shapes.filter_map(|it| same_in(wide, it)), lacks);
     let shortfall = match format {
         Format::Pcf => pcf::write(&making, options, output).map(|()| None),
         _ => pdf::spools::write(&making, query, options, output),
@@ -322,8 +322,8 @@ fn layout_file(
     let mut is_held = vec![!is_part; layout.shape_slots() as usize];
     let mut hold = |shapes: &mut dyn Iterator<Item = ShapeView>| {
         shapes
-            .filter_map(|it| layout.shape_with(it.id()))
-            .inspect(|it| is_held[it.slot() as usize] = true)
+            .filter_map(|it| same_in(layout, it).map(|it| it.slot()))
+            .inspect(|&slot| is_held[slot as usize] = true)
             .count()
     };
     let shapes = match query {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use loft_exchange::{Bill, ExportOptions, Listing, Stock, spools_to_remake};
 use loft_formats::Lack;
 use loft_layout::Edit;
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
@@ -393,15 +393,56 @@ fn a_parts_file_gives_its_papers_and_the_parts_add_up() {
 }
 
 #[test]
-fn papers_are_the_same_whatever_the_ages_of_the_shapes() {
+fn bills_and_splits_outlast_the_upgrade_a_file_and_a_pipes_coming_back() {
+    let splits = |layout: &Layout, query| {
+        let [bill, _, spools] = papers(layout, &[], query).0;
+        let spools = spools.iter().map(|it| format!("{} {}", it["pipes"], it["length_mm"]));
+        (bill, BTreeSet::from_iter(spools))
+    };
+    let mut layout = Layout::new();
+    import_spec(&mut layout, "CS150", SPEC).unwrap();
+    let mut site = Site { layout, ..drawn(0).1.into_iter().next().unwrap() };
+    let corners = [[0, 0], [2500, 0], [2500, 2500], [5000, 2500]];
+    let create = |at: usize| {
+        let ((id, block), [x1, y1], [x2, y2]) =
+            ([("P3", "A"), ("P2", "B"), ("P1", "B")][at], corners[at], corners[at + 1]);
+        json!({"op": "create", "shape": id, "kind": "pipe", "spec": "CS150", "bore": 50, "block": block,
+            "x1": x1, "y1": y1, "x2": x2, "y2": y2})
+    };
+    let join = |site: &mut Site, later: &str, earlier: &str| {
+        for axis in ["x", "y"] {
+            let tie = site.tie(format!("{later}.{axis}1"), format!("{earlier}.{axis}2"));
+            site.ask(tie);
+        }
+    };
+    (0..3).for_each(|at| site.ask(create(at)));
+    join(&mut site, "P2", "P3");
+    join(&mut site, "P1", "P2");
+    let mut old = site.layout.clone();
+    old.read_as_in_0_6_0();
+    assert_eq!(splits(&old, None).1.len(), 2);
+    let (upgraded, origin) = (site.layout.clone(), old.shape("P3").unwrap().origin());
+    site.ask(json!({"op": "delete", "shape": "P3"}));
+    let claim = json!({"op": "origin", "shape": "P3", "origin": format!("{origin:?}")});
+    site.ask(json!({"op": "batch", "edits": [create(0), claim]}));
+    join(&mut site, "P2", "P3");
+    assert_ne!(site.layout.shape("P3").unwrap().id(), origin);
+    for layout in [&old, &upgraded, &site.layout] {
+        let (filed, _) = open("whole.jsonl", export(layout, Format::Jsonl, None));
+        for query in [None, Some("block = A"), Some("block = B")] {
+            assert_eq!(splits(layout, query), splits(&old, query), "{query:?}");
+            assert_eq!(splits(&filed, query), splits(&old, query), "{query:?}");
+        }
+    }
+}
+
+#[test]
+fn a_layouts_file_gives_its_papers() {
     for seed in seeds().step_by(3) {
         let layout = changed(seed);
-        let file = export(&layout, Format::Jsonl, None);
-        let mut lines = Vec::from_iter(file.lines());
-        lines[..layout.shape_count()].shuffle(&mut ChaCha8Rng::seed_from_u64(seed));
-        let (shuffled, _) = open("shuffled.jsonl", lines.join("\n"));
+        let (filed, _) = open("whole.jsonl", export(&layout, Format::Jsonl, None));
         for query in [None, Some("block = A")] {
-            assert_eq!(papers(&shuffled, &[], query), papers(&layout, &[], query), "seed {seed}");
+            assert_eq!(papers(&filed, &[], query), papers(&layout, &[], query), "seed {seed}");
         }
     }
 }

@@ -9,14 +9,11 @@ use super::{Cutting, Derived, Form, Item, Spool};
 use crate::Plant;
 use crate::tags::stated_tag;
 
-impl<'a> Plant<'a> {
-    /// What settles a tie between shapes: the first number in the id, and then the id. So age does not count, as it did in 0.6.0.
-    pub(crate) fn precedence(self, shape: u32) -> (Option<u64>, Cow<'a, str>, Id) {
-        let name = if self.is_as_in_0_6_0 { "".into() } else { self.raw().shape_name(shape) };
-        let digits = name.bytes().skip_while(|it| !it.is_ascii_digit()).take_while(u8::is_ascii_digit);
-        let number =
-            digits.map(|it| u64::from(it - b'0')).reduce(|sum, it| sum.saturating_mul(10).saturating_add(it));
-        (number, name, self.raw().shape_id(shape))
+impl Plant<'_> {
+    /// What settles a tie between shapes: the older goes first. One that came back keeps its first age, as it did not in 0.6.0.
+    pub(crate) fn precedence(self, shape: u32) -> (Id, Id) {
+        let id = self.raw().shape_id(shape);
+        (if self.is_as_in_0_6_0 { id } else { self.raw().origin_of(id) }, id)
     }
 }
 

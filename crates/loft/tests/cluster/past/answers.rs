@@ -62,14 +62,7 @@ fn assert_says(question: &str, mut command: std::process::Command, old: &str) {
         // The live layout names a bare piece after a tee by that branch. Releases keep their names.
         new = RENAMED.iter().fold(new.into_owned(), |text, [old, new]| text.replace(new, old)).into();
     }
-    let lines = |text: &str| {
-        let mut lines = text.lines().map(str::parse::<Value>).collect::<Result<Value, _>>().ok()?;
-        if question == "spools --json" {
-            // They are in the order of their pipes' ids, and no longer of their ages.
-            lines[0]["spools"].as_array_mut()?.sort_by_key(|it| it["name"].to_string());
-        }
-        Some(lines)
-    };
+    let lines = |text: &str| text.lines().map(str::parse::<Value>).collect::<Result<Value, _>>().ok();
     let is_widened = question.contains("--json")
         && lines(old).zip(lines(&new)).is_some_and(|(old, new)| says_all_of(&old, &without_twins(new)));
     let errors = String::from_utf8_lossy(&output.stderr);
