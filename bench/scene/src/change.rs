@@ -78,6 +78,8 @@ pub fn changes(request: &Request, layout: &Layout) -> Vec<Change> {
         | Request::Post { .. }
         | Request::Unpost { .. }
         | Request::Mend { .. }
+        | Request::KeepCuts
+        | Request::Repair { .. }
         | Request::Close { .. } => Vec::new(),
         Request::Place { .. } => unreachable!("a script names shapes by id"),
         Request::Batch(requests) => requests.iter().flat_map(|request| changes(request, layout)).collect(),

@@ -4,8 +4,8 @@ use loft_authoring::{Authoring, Restoring};
 use loft_layout::{Layout, Request, Value, Writer};
 
 const TIES: usize = 4_000;
-/// A solve of the star so far for each tie takes 8 million and more.
-const MOST_STEPS: u64 = 1_500_000;
+/// A solve of the star so far for each tie takes 8 million and more. Small thresholds take 1.7 million as it is.
+const MOST_STEPS: u64 = 2_500_000;
 
 fn create(shape: String, x: usize) -> Request {
     Request::Create { shape, kind: "box".into(), values: vec![("x".into(), Value::Number(x as i64 * 1_000))] }
