@@ -194,6 +194,17 @@ fn alone_every_gesture_keeps_the_relations_and_is_undone_exactly() {
 
 #[test]
 fn together_each_relation_holds_or_is_listed_on_every_copy_and_after_settlement() {
+    together(|_, _| {});
+}
+
+/// Until a server has cleared up, a file has the constraint of a relation that has gone, and an import keeps that for good.
+#[test]
+#[should_panic(expected = "seed")]
+fn a_file_from_before_a_servers_repair_gives_the_same_relations() {
+    together(assert_survives_a_file);
+}
+
+fn together(check_before_repairs: fn(&Layout, u64)) {
     use Deed::*;
     let (mut held, mut listed, mut renewed) = (0, 0, 0);
     for seed in seeds(120) {
@@ -230,6 +241,7 @@ fn together_each_relation_holds_or_is_listed_on_every_copy_and_after_settlement(
             assert!(settled.contains_key(relation) || is_plain(), "seed {seed}: {relation} has gone");
         }
         settled.values().for_each(|it| *(if it[1] { &mut listed } else { &mut held }) += 1);
+        check_before_repairs(&yard.live, seed);
         renewed += yard.sweep();
         assert_survives_a_file(&yard.live, seed);
         relations(&yard.live, seed);

@@ -170,9 +170,10 @@ fn a_sync_waits_for_an_edit_that_never_left_the_two() {
 
 #[test]
 fn either_one_brings_back_a_saved_edit_even_if_its_site_has_been_closed_meanwhile() {
-    for (back, is_closed) in [(7, false), (8, false), (7, true), (8, true)] {
+    let cases = [(7, false), (8, false), (7, true), (8, true)];
+    for ((back, is_closed), is_raised) in cases.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let mut cluster = Cluster::new(3, 3);
-        cluster.raise();
+        is_raised.then(|| cluster.raise());
         let mut cluster = rebuild(cluster);
         LOST.into_iter().for_each(|server| cluster.crash(server));
         if is_closed {
