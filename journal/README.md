@@ -28,6 +28,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Turning and mirroring](turning.md)
 - [Copies that read a standard, and tags](standards-and-tags.md)
 - [Functions, and a pipe's length](functions-and-lengths.md)
+- [A relation has an identity](a-relation-has-an-identity.md)
 
 ### The layout, and its size
 
@@ -95,6 +96,9 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [A way back from a lost site](a-way-back.md)
 - [One way to fetch](one-way-to-fetch.md)
 - [Routes below the protocol](routes-below-the-protocol.md)
+- [Torn cuts](torn-cuts.md)
+- [Rulings of a bounded size](rulings-of-a-bounded-size.md)
+- [What one edit may take](what-one-edit-may-take.md)
 
 ### Disks, clocks and forks
 
@@ -153,6 +157,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [A writer names its user](a-writer-names-its-user.md)
 - [Only an invitation links a person](only-an-invitation-links.md)
 - [The provider's word](the-providers-word.md)
+- [One seed, and one register](one-seed-and-one-register.md)
 
 ### The editor, files and the API
 
@@ -173,6 +178,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Papers for the shop](papers.md)
 - [What a part costs](what-a-part-costs.md)
 - [An API without a copy](an-api-without-a-copy.md)
+- [Comparing results, and not causes](comparing-results.md)
 
 ### Testing and measuring
 
@@ -190,6 +196,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 ## Measurements, proofs and reviews
 
 - [Figures of earlier builds](figures-of-earlier-builds.md)
+- [A second reading of the tests that changed for level 9](a-second-reading-for-level-9.md)
 - [A group of yards, on separate machines](a-group-of-yards.md)
 - [What the record cost the main job](what-the-record-cost-the-main-job.md)
 - [What the fixes since 0.4.0 cost the main job](what-correctness-cost-the-main-job.md)

@@ -1,0 +1,1 @@
+"""What the scripts of known issues share, beyond the cluster and copies of loft.py."""
