@@ -115,7 +115,7 @@ impl Server {
         let cx = &self.cx;
         let is_half_linked = |peer| !cx.is_linked(peer) && (cx.hears_directly(peer) || cx.reaches(peer));
         !cx.is_witness
-            || self.lapse().is_some()
+            || self.lapse() == Some(super::Lapse::Pause)
             || !self.clock.is_sure()
             || cx.lacks_past
             || self.settlement.is_stuck()
