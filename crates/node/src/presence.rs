@@ -153,7 +153,9 @@ impl Presence {
             Err(error) => error,
         };
         tracing::debug!("presence from {} ended: {error}", caller.address);
-        let farewell = encode(&News { refused: Some(error.to_string()), ..News::default() });
+        // A node that cannot tell yet has refused nobody. The caller dials another.
+        let is_passing = matches!(error.downcast_ref(), Some(loft_access::Denied::Unavailable(_)));
+        let farewell = encode(&News { refused: (!is_passing).then(|| error.to_string()), ..News::default() });
         if let Ok(Ok(())) = timeout(HELLO_TIMEOUT, sink.send(farewell.into())).await {
             socket::close(sink.reunite(source).expect("they are the halves of one socket")).await;
         }

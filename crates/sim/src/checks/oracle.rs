@@ -160,7 +160,8 @@ pub fn nothing_overdue(history: &History, config: &Config, offline: &[usize]) ->
             .iter()
             .any(|ruled| ruled.decision.cut.as_ref().is_some_and(|it| it.bound_us + 1 == bound_us))
     };
-    let too_far = history.hurried_us.iter().chain(&history.full_cuts_us).find(|it| !is_an_edits(it) && !is_least(it));
+    let too_far =
+        history.hurried_us.iter().chain(&history.full_cuts_us).find(|it| !is_an_edits(it) && !is_least(it));
     ensure!(too_far.is_none(), Check::Settlement, "no sync needed a cut up to {too_far:?}");
     let bounds_us = history.rulings.iter().filter_map(|ruled| Some(ruled.decision.cut.as_ref()?.bound_us));
     let was_hurried = |&edit: &usize| {
