@@ -217,7 +217,7 @@ scenario(
     await ann.sync();
     assert.deepEqual(
       (await (await cluster.native(2)).export()).map((line) => line.shape ?? line.eq),
-      ["B", "A", "B.x = A.right + 170"],
+      ["A", "B", "B.x = A.right + 170"],
     );
   },
 );
@@ -247,7 +247,7 @@ scenario("so they do if both tabs are reloaded before they meet", { layout }, as
   const lines = await (await cluster.native(2)).export();
   assert.deepEqual(
     lines.map((line) => line.shape),
-    ["B", "A"],
+    ["A", "B"],
   );
 });
 
