@@ -5,7 +5,7 @@ Two small edits could call for 1.09 GB of corrections, which [no ruling could ho
 | option | why not, or why |
 |---|---|
 | Each text once in a ruling | It needs level 9, and bounds nothing if the texts differ. Not built |
-| Only a higher limit in the store | A ruling of gigabytes holds up every verdict behind it, and the tester saw 6 to 7.4 GB a server at half the size. The limit was raised all the same, for patches |
+| Only a higher limit in the store | A ruling of gigabytes holds up every verdict behind it, and a model tester saw 6 to 7.4 GB a server at half the size. The limit was raised all the same, for patches |
 | Note in each ruling how far a cut has gone out | A new form. It would only save work after a change of arbiter |
 | **Several rulings, of which the last releases the cut** | Chosen. Corrections merge by version, so a new arbiter starts the cut again, and 0.6.0 reads the rulings as they are |
 

@@ -1,6 +1,6 @@
 # A restore waited for one dead founder
 
-**Found by** a model tester, with `t-record-restore-waits-ten-minutes-for-one-dead-machine`.
+**Found by** a model tester, on real processes.
 
 **How it showed.** The machine that had been given the backup died before its neighbours had fetched it. The command waited for ten minutes in silence.
 

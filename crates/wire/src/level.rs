@@ -50,8 +50,6 @@ impl Level {
     pub const BROWSER_TOKENS: Self = Self(8);
     /// The first at which a server packs the log and the volumes that settlement holds up.
     pub const PACKED_FILES: Self = Self(8);
-    /// The first at which the directory says which rack a machine is in.
-    pub const RACKS: Self = Self(8);
     /// The first at which a ledger merges a connection's deposits, and packs their edits.
     pub const MERGED_DEPOSITS: Self = Self(8);
     /// The first at which only the server that leads a release lists its problems.

@@ -18,7 +18,6 @@ use loft_roster::{Request, machine_of};
 use loft_server::RegisterError;
 use loft_sockets::listening::port_of;
 use loft_status::{MachineRun, NodeStatus, StatusClient};
-use loft_wire::Level;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
@@ -122,10 +121,6 @@ async fn make(node: &Node, user: &User, mut change: Change) -> Result<Json<Value
         new.apply(&change).map_err(|refusal| Failure(refused(refusal)))?;
         if let Change::CreateLayout { name, .. } = &change {
             super::ask_for_one_seed(register, &mut new, name);
-        }
-        if new.racks != old.racks && register.level() < Some(Level::RACKS) {
-            let why = "machines can be given racks once `loft cluster upgrade` has raised the level";
-            return Err(Failure(refused(Refusal::Rule(why.into()))));
         }
         if let (Change::DeleteLayout { layout, write_off }, Some(roll_call)) = (&change, &roll_call) {
             roll_call.check_deletion(register, layout, write_off).map_err(|it| Failure(refused(it)))?;
