@@ -38,11 +38,16 @@ fn view(layout: &Layout, name: &str) -> Result<View, Problem> {
     open(layout, name).map(|_| View::new(layout, name, rand::random()))
 }
 
-/// The edit that adds a request to a branch.
-pub(crate) fn step(layout: &Layout, name: &str, now_us: u64, request: &Request) -> Result<Request, Problem> {
+/// The edit that adds a request to a branch, and the attributes that are held there.
+pub(crate) fn step(
+    layout: &Layout,
+    name: &str,
+    now_us: u64,
+    request: &Request,
+) -> Result<(Request, Vec<String>), Problem> {
     let mut view = view(layout, name)?;
-    view.edit(layout, now_us, request)?;
-    Ok(view.post(layout).ok_or_else(|| unknown("branch", name))??)
+    let held = view.edit(layout, now_us, request)?;
+    Ok((view.post(layout).ok_or_else(|| unknown("branch", name))??, held))
 }
 
 pub(crate) fn summary(branch: Branch, gate: &Gate) -> ObjectWriter {

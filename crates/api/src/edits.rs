@@ -49,8 +49,9 @@ pub async fn draft(
         if let Some(branch) = branch {
             call.user.require(loft_access::Role::Editor)?;
             let now_us = live.time_us().await?;
-            let plan = move |layout: &mut _| Ok((step(layout, &branch, now_us, &request)?, ()));
-            return Ok(live.draft_with(call.user.author, plan).await?.0);
+            let plan = move |layout: &mut _| step(layout, &branch, now_us, &request);
+            let (draft, held) = live.draft_with(call.user.author, plan).await?;
+            return Ok(Draft { held, ..draft });
         }
         let request = match loft_authoring::needs_signing(&request) {
             true => live.read(move |layout| crate::freezes::signed(layout, &request, &permit)).await??,
@@ -76,12 +77,14 @@ async fn draft_repeat(live: &Live, seal: &Seal, mut call: Call, mut object: Obje
             let work_out = |shown: &Layout| repeat.work_out(shown, rand::random());
             let Repeated { request, copies, left_out } = on_branch(layout, branch.clone(), work_out)??;
             let posted = branch.map(|it| step(layout, &it, now_us, &request)).transpose()?;
-            Ok((posted.unwrap_or(request), (copies, left_out)))
+            let (request, held) = posted.unwrap_or((request, Vec::new()));
+            Ok((request, (copies, left_out, held)))
         };
         live.draft_with(call.user.author, plan).await
     };
-    let (mut draft, (copies, left_out)) = call.in_time("the layout, which is busy", drafting).await?;
+    let (mut draft, (copies, left_out, held)) = call.in_time("the layout, which is busy", drafting).await?;
     draft.left_out.extend(left_out);
+    draft.held.extend(held);
     Ok(Json(drafted(seal, &draft)?.field("copies", &copies)))
 }
 

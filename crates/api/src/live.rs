@@ -91,7 +91,8 @@ impl Live {
         }
     }
 
-    pub(crate) fn foreseeing(&self, corrections: Vec<Correction>) -> Self {
+    /// One whose clones and drafts have some corrections that settlement has yet to make.
+    pub fn foreseeing(&self, corrections: Vec<Correction>) -> Self {
         Self { foreseen: corrections.into(), ..self.clone() }
     }
 
@@ -223,14 +224,14 @@ impl Live {
         .await?
     }
 
-    /// The same, if `plan` gives a request.
+    /// The same, if `plan` gives a request. It is given the layout as it is foreseen, and as copies have it.
     pub(crate) async fn draft_if<T: Send + 'static>(
         &self,
         author: Author,
-        plan: impl FnOnce(&Layout) -> Result<(Option<Request>, T), Problem> + Send + 'static,
+        plan: impl FnOnce([&Layout; 2]) -> Result<(Option<Request>, T), Problem> + Send + 'static,
     ) -> Result<(Option<Draft>, T), Problem> {
-        self.visit_clone(move |layout, Moment { visible, time_us }| {
-            let (request, notes) = plan(layout)?;
+        self.visit_clones(move |layout, unforeseen, Moment { visible, time_us }| {
+            let (request, notes) = plan([layout, unforeseen.unwrap_or(layout)])?;
             let authored = request
                 .map(|it| layout.author(new_writer(author, layout), time_us, &it.with_loosening(layout)));
             Ok((authored.transpose()?.map(|it| Draft::new(it, visible)), notes))
@@ -548,9 +549,18 @@ impl Live {
         &self,
         work: impl FnOnce(&mut Layout, Moment) -> T + Send + 'static,
     ) -> Result<T, Problem> {
+        self.visit_clones(|layout, _, moment| work(layout, moment)).await
+    }
+
+    /// With the clone comes the layout as copies have it, if that differs.
+    async fn visit_clones<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Layout, Option<&Layout>, Moment) -> T + Send + 'static,
+    ) -> Result<T, Problem> {
         let foreseen = self.foreseen.clone();
-        let work = move |layout: &mut Layout, moment| {
-            work(layout.foreseeing(&foreseen).as_mut().unwrap_or(layout), moment)
+        let work = move |layout: &mut Layout, moment| match layout.foreseeing(&foreseen) {
+            Some(mut foreseen) => work(&mut foreseen, Some(layout), moment),
+            None => work(layout, None, moment),
         };
         self.on_clone(self.visit(|layout, moment| (layout.clone(), moment)), work).await
     }

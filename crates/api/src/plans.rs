@@ -68,13 +68,13 @@ impl Planning {
         call: &mut Call,
         plan: impl FnOnce(&Layout) -> Result<Plan, Problem> + Send + 'static,
     ) -> Answer {
-        let working = live.draft_if(call.user.author, move |layout| {
+        let working = live.draft_if(call.user.author, move |[layout, of_copies]| {
             let plan = plan(layout)?;
             let weighed = self.consent.weigh(&plan, &[]);
             let answer = describe(ObjectWriter::default(), &plan, &weighed, self.limit);
             Ok(match if weighed.outcome == "ready" { self.form } else { Form::Withheld } {
                 Form::Draft => (Some(Request::Batch(plan.requests)), answer),
-                Form::Request => (None, answer.field("request", &for_editor(layout, plan.requests))),
+                Form::Request => (None, answer.field("request", &for_editor(of_copies, plan.requests))),
                 Form::Withheld => (None, answer),
             })
         });

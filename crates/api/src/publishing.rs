@@ -112,7 +112,7 @@ pub async fn publish(
     let (publishing, mut tried) = (Arc::new(Publishing { branch, version, consent, manner, gate }), None);
     loop {
         let this = publishing.clone();
-        let working = live.draft_if(call.user.author, move |layout| this.work_out(layout));
+        let working = live.draft_if(call.user.author, move |[layout, _]| this.work_out(layout));
         let (draft, answer, once) = match call.working("the edit to be worked out", working).await? {
             (_, None) => {
                 return Ok(Json(

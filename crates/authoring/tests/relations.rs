@@ -72,7 +72,7 @@ impl Plant {
         follower.apply(&edit);
         follower.solve();
         assert_eq!(follower.digest(), self.0.digest());
-        let spelled = other.spell_out(writer, &request).unwrap();
+        let spelled = other.spell_out(writer, &request).unwrap().0;
         other.author(writer, 0, &spelled).unwrap();
         assert_eq!(Self(other).picture(), self.picture(), "{request:?} as {spelled:?}");
         Ok(())

@@ -145,7 +145,8 @@ impl View {
     }
 
     /// Makes an edit on the branch, as part of the open step, at the time that a live edit would have. A refusal changes nothing.
-    pub fn edit(&mut self, live: &Layout, now_us: u64, request: &Request) -> Result<(), Refusal> {
+    /// Gives the attributes that are [held](loft_authoring::Authored::held).
+    pub fn edit(&mut self, live: &Layout, now_us: u64, request: &Request) -> Result<Vec<String>, Refusal> {
         self.edit_from(live, now_us, request, None)
     }
 
@@ -156,21 +157,21 @@ impl View {
         now_us: u64,
         request: &Request,
         sight: Option<&Sight>,
-    ) -> Result<(), Refusal> {
+    ) -> Result<Vec<String>, Refusal> {
         self.branch(live).check_changeable()?;
         let (mut asked, writer) = (Asked::default(), self.writer());
         asked.add(request)?;
         let spelled;
         let shown = &mut self.stack.trial.layout;
-        let rehearsed = if loft_authoring::may_imply_more(shown, request) {
-            (spelled, asked) = (shown.spell_out(writer, request)?, Asked::default());
+        let (rehearsed, may_rank) = if loft_authoring::may_imply_more(shown, request) {
+            let rehearsed;
+            ((spelled, rehearsed), asked) = (shown.spell_out(writer, request)?, Asked::default());
             asked.add(&spelled)?;
-            let only_writes = asked.runs.iter().all(|it| it.0 == Kind::Write);
-            (!only_writes).then(|| shown.rehearse(writer, 0, request)).transpose()?
+            (rehearsed, asked.runs.iter().any(|it| it.0 != Kind::Write))
         } else {
-            Some(shown.rehearse(writer, 0, request)?)
+            (shown.rehearse(writer, 0, request)?, true)
         };
-        let ranks = rehearsed.map_or_else(Vec::new, |it| ranks_after(shown, &asked, &it.edit));
+        let ranks = if may_rank { ranks_after(shown, &asked, &rehearsed.edit) } else { Vec::new() };
         asked.runs.iter().flat_map(|it| &it.1).try_for_each(|it| check_unfrozen(self.layout(), it))?;
         let live = Sighted { layout: live, sight };
         let mut step = self.take_open_step(live, now_us);
@@ -197,7 +198,7 @@ impl View {
         lay_rankings(&mut self.stack.trial, &step.rankings[known..]);
         self.forget_requests();
         self.open = Some((step, asked.gesture));
-        Ok(())
+        Ok(rehearsed.held)
     }
 
     /// A part that is not the first of its edit comes with the time at which that began.

@@ -312,7 +312,9 @@ impl Client {
         self.has_input = true;
         self.copy.handle_sleep_clock(uptime());
         let applied = match self.copy.edit_branch(self.now_us(), request, None).transpose()? {
-            Some(_) => self.copy.post_step(self.now_us()).expect("the edit has opened a step")?,
+            Some((_, held)) => {
+                Applied { held, ..self.copy.post_step(self.now_us()).expect("the edit has opened a step")? }
+            }
             None => self.copy.edit(self.now_us(), request)?,
         };
         self.memos.iter_mut().for_each(|memos| memos.note_edit(applied.ticket));

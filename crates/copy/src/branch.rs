@@ -81,14 +81,14 @@ impl LocalCopy {
         self.on_branch.as_mut().map_or(&mut self.layout, |it| it.view.layout_to_rehearse())
     }
 
-    /// Adds a request to the open step of its branch, and gives its writer there. Gives nothing if the request is for the live layout.
-    /// `sight` is what its author had seen, if that is less than is shown.
+    /// Adds a request to the open step of its branch, and gives its writer there and what is [held](Applied::held). Gives nothing if
+    /// the request is for the live layout. `sight` is what its author had seen, if that is less than is shown.
     pub fn edit_branch(
         &mut self,
         now_us: u64,
         request: &Request,
         sight: Option<&Sight>,
-    ) -> Option<Result<Writer, Refusal>> {
+    ) -> Option<Result<(Writer, Vec<String>), Refusal>> {
         if self.on_branch.is_some() && self.restores_entry(request) {
             let message = "that work was lost in the live layout, and this is a branch: restore it there";
             return Some(Err(Refusal::new(Reason::Forbidden, message)));
@@ -101,7 +101,7 @@ impl LocalCopy {
         Some(
             allowed
                 .and_then(|()| view.edit_from(&self.layout, time_us, request, sight))
-                .map(|()| view.writer()),
+                .map(|held| (view.writer(), held)),
         )
     }
 

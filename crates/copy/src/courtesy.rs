@@ -15,7 +15,7 @@ impl LocalCopy {
     /// A request with all that it implies [spelled out](loft_authoring::Authoring::spell_out). It changes nothing.
     pub fn spell_out(&mut self, request: &Request) -> Result<Request, Refusal> {
         let (writer, level) = (self.writer, self.level.0);
-        self.shown_to_rehearse().authoring_at_level(level, |it| it.spell_out(writer, request))
+        self.shown_to_rehearse().authoring_at_level(level, |it| Ok(it.spell_out(writer, request)?.0))
     }
 
     /// The edit that would [bring some work back](Layout::restore) now.

@@ -53,7 +53,7 @@ pub(crate) fn meet_through_bounds(trial: &mut Trial, aims: &[Target]) {
         let write = Request::Set { values: vec![(name, aim.value.clone())] };
         let (misses, mut is_better) = (missed(&trial.layout, aims), false);
         _ = trial.layout.foresee(trial.writer, &write, &mut |after| is_better = missed(after, aims) < misses);
-        if is_better && let Ok(Request::Batch(spelled)) = trial.layout.spell_out(trial.writer, &write) {
+        if is_better && let Ok((Request::Batch(spelled), _)) = trial.layout.spell_out(trial.writer, &write) {
             trial.make(&spelled[1..]);
         }
     }

@@ -140,7 +140,7 @@ impl Host for Solo {
     }
 
     fn spell_out(&mut self, request: &Request) -> Result<Request, Refusal> {
-        self.layout.spell_out(self.writer, request)
+        Ok(self.layout.spell_out(self.writer, request)?.0)
     }
 
     fn room_for_definitions(&self) -> usize {

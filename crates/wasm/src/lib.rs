@@ -92,7 +92,7 @@ impl Timed {
             return Err(Refusal::new(Reason::Forbidden, message));
         }
         if let Some(outcome) = self.copy.edit_branch(self.now_us, request, sight) {
-            return outcome.map(|writer| (writer, Vec::new()));
+            return outcome.map(|(writer, _)| (writer, Vec::new()));
         }
         self.copy.edit_from(self.now_us, request, sight).map(|applied| (applied.writer, applied.left_out))
     }

@@ -38,9 +38,7 @@ const ASIDE_PATIENCE: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 enum Command {
-    Edit(Request),
-    FreezeWhere(Box<loft_layout::Sign>, Query),
-    Repeat(Repeat),
+    Make(Making),
     Freezes,
     Get(Vec<String>),
     Digest,
@@ -48,15 +46,38 @@ enum Command {
     Problems(Option<Query>),
     Export(String, Option<Query>),
     BadQuery(QueryError),
-    Sync {
-        timeout_us: Option<i64>,
-        without: Vec<String>,
-    },
+    Sync { timeout_us: Option<i64>, without: Vec<String> },
     SetOnline(bool),
     Inbox,
+}
+
+/// A request that makes an edit.
+enum Making {
+    Edit(Request),
+    FreezeWhere(Box<loft_layout::Sign>, Query),
+    Repeat(Repeat),
     /// With the threads of mentions.
     Dismiss(Vec<Key>, Vec<String>),
     Restore(Vec<Key>),
+}
+
+impl Making {
+    fn make(self, client: &mut Client) -> Result<(Applied, Option<Copies>), Refusal> {
+        let applied = match self {
+            Self::Edit(request) => client.edit(&request)?,
+            Self::FreezeWhere(sign, query) => {
+                client.edit_as_shown(&loft_formats::freeze_where(client.layout(), sign, &query)?)?
+            }
+            Self::Repeat(repeat) => return client.repeat(repeat).map(|(it, copies)| (it, Some(copies))),
+            Self::Dismiss(entries, threads) => client.dismiss(&entries, &threads)?,
+            Self::Restore(entries) => {
+                let (mut applied, left_out) = client.restore(&entries)?;
+                applied.left_out.splice(..0, left_out);
+                applied
+            }
+        };
+        Ok((applied, None))
+    }
 }
 
 fn read_keys<'a>(entries: impl IntoIterator<Item = &'a String>) -> Result<Vec<Key>, FormatError> {
@@ -66,7 +87,8 @@ fn read_keys<'a>(entries: impl IntoIterator<Item = &'a String>) -> Result<Vec<Ke
 
 fn read_dismissal(entries: &[String]) -> Result<Command, FormatError> {
     let keys = read_keys(entries.iter().filter(|it| Mention::thread_in(it).is_none()))?;
-    Ok(Command::Dismiss(keys, entries.iter().filter_map(|it| Mention::thread_in(it)).collect()))
+    let threads = entries.iter().filter_map(|it| Mention::thread_in(it)).collect();
+    Ok(Command::Make(Making::Dismiss(keys, threads)))
 }
 
 fn take_query(object: &mut Object) -> Result<Result<Option<Query>, QueryError>, FormatError> {
@@ -76,7 +98,7 @@ fn take_query(object: &mut Object) -> Result<Result<Option<Query>, QueryError>, 
 fn read_command(mut object: Object) -> Result<Command, FormatError> {
     let command = match object.op().as_deref() {
         Some("get") => Command::Get(object.require("attrs", Object::take_strs)?),
-        Some(Repeat::OP) => Command::Repeat(Repeat::read(&mut object)?),
+        Some(Repeat::OP) => Command::Make(Making::Repeat(Repeat::read(&mut object)?)),
         Some("digest") => Command::Digest,
         Some("freezes") => Command::Freezes,
         Some("freeze") if object.has("where") => {
@@ -84,7 +106,7 @@ fn read_command(mut object: Object) -> Result<Command, FormatError> {
             object
                 .require("where", Object::take_str)?
                 .parse()
-                .map_or_else(Command::BadQuery, |it| Command::FreezeWhere(sign, it))
+                .map_or_else(Command::BadQuery, |it| Command::Make(Making::FreezeWhere(sign, it)))
         }
         Some("find") => {
             object.require("where", Object::take_str)?.parse().map_or_else(Command::BadQuery, Command::Find)
@@ -101,8 +123,10 @@ fn read_command(mut object: Object) -> Result<Command, FormatError> {
         Some(op @ ("online" | "offline")) => Command::SetOnline(op == "online"),
         Some("inbox") => Command::Inbox,
         Some("dismiss") => read_dismissal(&object.require("entries", Object::take_strs)?)?,
-        Some("restore") => Command::Restore(read_keys(&object.require("entries", Object::take_strs)?)?),
-        _ => return loft_formats::read_edit(object).map(Command::Edit),
+        Some("restore") => {
+            Command::Make(Making::Restore(read_keys(&object.require("entries", Object::take_strs)?)?))
+        }
+        _ => return loft_formats::read_edit(object).map(|it| Command::Make(Making::Edit(it))),
     };
     object.take_raw("op");
     loft_formats::pass_over_envelope(&mut object);
@@ -306,30 +330,14 @@ impl Session {
         });
         let answer = match command {
             Err(error) => event::malformed(&error, id),
-            Ok(Command::Edit(request)) => {
-                let made = self.client.foreseeing(&self.foreseen.keeps, |it| it.edit(&request));
-                return self.answer_edit(made.map(|it| (it, Vec::new())), id);
+            Ok(Command::Make(making)) => {
+                match self.client.foreseeing(&self.foreseen.keeps, |it| making.make(it)) {
+                    Ok((applied, copies)) => return self.answer_applied(applied, copies, id),
+                    Err(refusal) => event::refused(&refusal, id),
+                }
             }
-            Ok(Command::FreezeWhere(sign, query)) => {
-                let made = self.client.foreseeing(&self.foreseen.keeps, |it| {
-                    it.edit_as_shown(&loft_formats::freeze_where(it.layout(), sign, &query)?)
-                });
-                return self.answer_edit(made.map(|it| (it, Vec::new())), id);
-            }
-            Ok(Command::Repeat(repeat)) => match self.client.repeat(repeat) {
-                Ok((applied, copies)) => return self.answer_applied(applied, Vec::new(), Some(copies), id),
-                Err(refusal) => event::refused(&refusal, id),
-            },
             Ok(Command::Freezes) => {
                 loft_formats::with_freezes(event::plain("freezes", id), self.client.layout())
-            }
-            Ok(Command::Dismiss(entries, threads)) => {
-                let made = self.client.dismiss(&entries, &threads);
-                return self.answer_edit(made.map(|it| (it, Vec::new())), id);
-            }
-            Ok(Command::Restore(entries)) => {
-                let made = self.client.foreseeing(&self.foreseen.keeps, |it| it.restore(&entries));
-                return self.answer_edit(made, id);
             }
             Ok(Command::Inbox) => {
                 let entries = Vec::from_iter(self.client.inbox().iter().map(|report| {
@@ -468,24 +476,9 @@ impl Session {
         self.foreseen.over(self.client.layout())
     }
 
-    /// Answers a request that was to make an edit, with what that has left out.
-    fn answer_edit(&mut self, made: Result<(Applied, Vec<String>), Refusal>, id: Option<&str>) -> Result<()> {
-        match made {
-            Err(refusal) => Ok(self.answers.print(event::refused(&refusal, id))?),
-            Ok((applied, left_out)) => self.answer_applied(applied, left_out, None, id),
-        }
-    }
-
-    fn answer_applied(
-        &mut self,
-        applied: Applied,
-        mut left_out: Vec<String>,
-        copies: Option<Copies>,
-        id: Option<&str>,
-    ) -> Result<()> {
+    fn answer_applied(&mut self, applied: Applied, copies: Option<Copies>, id: Option<&str>) -> Result<()> {
         self.requests.note(&applied, id);
-        let Applied { ticket, left_out: ties, held, .. } = applied;
-        left_out.extend(ties);
+        let Applied { ticket, left_out, held, .. } = applied;
         let [left_out, held] = [left_out, held].map(|it| (!it.is_empty()).then_some(it));
         let answer = event::plain("applied", id).optional("left_out", left_out).optional("held", held);
         Ok(self.answers.print_once_stored(ticket, answer.optional("copies", copies))?)

@@ -29,6 +29,25 @@ fn only_an_administrator_has_steps_of_any_size_read() {
 }
 
 #[test]
+fn an_edit_on_a_branch_says_what_is_held() {
+    let cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    let mut live = cluster.copy("a");
+    ["A", "B", "C"].into_iter().for_each(|shape| live.save_box(shape, 0));
+    live.save(json!({"op": "define", "constraint": "lock", "eq": "A.x := 0"}));
+    live.save(json!({"op": "define", "constraint": "clear", "eq": "C.x >= B.x + 100"}));
+    branch(&cluster.path(), &["create", "aft"]);
+    let (mut mine, api) =
+        (Copy::open_with(&cluster.path(), "a", &["--branch", "aft"]), Api::at(&cluster, "a-1"));
+    for (edit, held) in [
+        (json!({"op": "move", "shapes": ["A"], "dx": 5, "dy": 5}), "A.x"),
+        (json!({"op": "set", "values": {"C.x": 3}}), "C.x"),
+    ] {
+        assert_eq!(api.post("drafts?branch=aft", &edit)["held"], json!([held]));
+        assert_eq!(mine.sync().ask(edit, "applied")["held"], json!([held]));
+    }
+}
+
+#[test]
 fn a_branch_follows_the_live_layout_and_is_published_after_a_question() {
     let cluster = Cluster::start(&["--sites", "2", "--servers", "1"]);
     let [ann, eve] = [("ann", "editor"), ("eve", "viewer")].map(|(name, role)| add(&cluster, name, role).0);

@@ -42,7 +42,7 @@ async fn take_back(
     call.allow_for_layout(&live).await?;
     let looking = with_past(&node, Scope::Visible, move |past| past.take_back(change));
     let (found, extent) = call.working("the change to be worked out", looking).await?;
-    let stores = node.past.stores()?;
+    let (stores, live) = (node.past.stores()?, live.foreseeing(extent.corrections));
     let plan = move |now: &Layout| {
         node.past.shown.empty_into(&stores.history).map_err(disk_problem)?;
         let reversals = stores.history.reversals_of(found.family()).map_err(disk_problem)?;

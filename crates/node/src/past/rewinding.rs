@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use axum::http::StatusCode;
 use loft_activity::{Catalogue, Error, Listed, Past};
 use loft_api::Problem;
-use loft_layout::Layout;
+use loft_layout::{Correction, Layout};
 use loft_record::{Forecast, Record};
 use loft_server::{Forecaster, Lack, Lane, Portion, Server, Stacks};
 use loft_settlement::Library;
@@ -49,6 +49,8 @@ pub(super) struct Extent {
     pub listed: Listed,
     /// The time up to which that was settled.
     pub settled_us: u64,
+    /// What settlement would correct in the live layout.
+    pub corrections: Vec<Correction>,
 }
 
 /// Does work on the past. Dropping this ends the work at its next volume, or its next read of the log.
@@ -64,12 +66,15 @@ pub(super) async fn with_past<T: Send + 'static>(
     let answer = aside::light(move || {
         let (_turn, mut extent, mut volumes) = (turn, Extent::default(), library.clone());
         let settled = &mut || {
-            let forecast = match scope {
+            let mut forecast = match scope {
                 Scope::Settled => return Ok(begin(&node)?.into_forecast().into_cut()),
                 Scope::Visible => forecast(&node, &visible, &mut volumes)?,
             };
-            let (settled_us, (layout, changes)) = (forecast.settled_us(), forecast.finish(&mut volumes)?);
-            extent = Extent { listed: Listed::of(&layout), settled_us: settled_us.min(layout.latest_time()) };
+            forecast.close(&mut volumes)?;
+            let (settled_us, corrections) = (forecast.settled_us(), forecast.corrections().collect());
+            let (layout, changes) = forecast.finish(&mut volumes)?;
+            let settled_us = settled_us.min(layout.latest_time());
+            extent = Extent { listed: Listed::of(&layout), settled_us, corrections };
             Ok((layout, changes))
         };
         let answer =

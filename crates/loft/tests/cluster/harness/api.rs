@@ -18,16 +18,21 @@ impl Api {
     }
 
     /// The status and the text of the answer.
-    #[tokio::main(flavor = "current_thread")]
-    pub async fn text(&self, path: &str, body: Option<String>) -> (u16, String) {
-        let connector = Connector::new(&self.file).unwrap();
-        let node = connector.at(&self.address);
+    pub fn text(&self, path: &str, body: Option<String>) -> (u16, String) {
         let method = if body.is_some() { "post" } else { "get" };
-        let request = body.map_or_else(|| node.get(path), |body| node.post(path).body(body));
-        let answer = request.timeout(PATIENCE).send().await.unwrap();
-        let (status, text) = (answer.status().as_u16(), answer.text().await.unwrap());
+        let (status, text) = self.as_the_editor(path, body);
         super::description::check(method, path, status, &text);
         (status, text)
+    }
+
+    /// The same, for a request that may have what is no part of the API.
+    #[tokio::main(flavor = "current_thread")]
+    pub async fn as_the_editor(&self, path: &str, body: Option<String>) -> (u16, String) {
+        let connector = Connector::new(&self.file).unwrap();
+        let node = connector.at(&self.address);
+        let request = body.map_or_else(|| node.get(path), |body| node.post(path).body(body));
+        let answer = request.timeout(PATIENCE).send().await.unwrap();
+        (answer.status().as_u16(), answer.text().await.unwrap())
     }
 
     #[tokio::main(flavor = "current_thread")]

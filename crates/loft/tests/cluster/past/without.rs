@@ -153,6 +153,36 @@ fn a_clients_edit_after_a_sync_without_a_site_starts_from_what_it_showed() {
 }
 
 #[test]
+fn a_clients_repeat_after_a_sync_without_a_site_copies_what_it_showed() {
+    let (_cluster, [mut a, _b, _c]) = after_a_cut();
+    a.ask(json!({"op": "sync", "without": ["c"]}), "synced");
+    let made = a.ask(json!({"op": "repeat", "shapes": ["B"], "copies": 1, "dx": 2000}), "applied");
+    assert_eq!(a.get(&format!("'{}'.x", made["copies"][0]["B"].as_str().unwrap())), 2110);
+}
+
+#[test]
+fn a_take_back_during_a_cut_moves_all_that_the_activity_lists() {
+    let (cluster, mut copies) = after_a_cut();
+    let api = Api::at(&cluster, "a-1");
+    let mut moves = Vec::new();
+    eventually("the move is listed", || {
+        moves = api.get("activity?shape=A")["changes"].as_array().unwrap().clone();
+        moves[0]["created"] == 0 && moves[0]["moved"] == 2
+    });
+    let change = moves[0]["change"].as_str().unwrap();
+    // A tab has no corrections yet, and makes the edit only if it shows the values that come with it.
+    let route = format!("activity/{change}/take-back?for_editor=true&yes=true");
+    let plan: Value = serde_json::from_str(&api.as_the_editor(&route, Some(String::new())).1).unwrap();
+    let (_, found): (Value, Vec<(String, loft_layout::Value)>) =
+        serde_json::from_str(plan["request"].as_str().unwrap()).unwrap();
+    assert!(found.contains(&("B.x".into(), loft_layout::Value::Number(10_000))), "{plan}");
+    run(&cluster, &format!("take-back {change} --no-sync --yes --site a"));
+    cluster.cut(&[]);
+    assert_converged(&mut copies);
+    assert_eq!(["A.x", "B.x"].map(|it| copies[0].get(it)), [0, 10]);
+}
+
+#[test]
 fn a_clients_freeze_after_a_sync_without_a_site_holds_what_it_showed() {
     let (cluster, mut copies) = after_a_cut();
     copies[0].ask(json!({"op": "sync", "without": ["c"]}), "synced");
