@@ -599,6 +599,10 @@ impl Client {
         self.copy.unsaved()
     }
 
+    pub(crate) fn awaits_verdicts(&self) -> bool {
+        self.copy.awaits_verdicts()
+    }
+
     pub(crate) fn is_depositing(&self) -> bool {
         self.copy.is_depositing()
     }

@@ -204,8 +204,7 @@ impl Import {
             return Ok(imported);
         }
 
-        let mut sending =
-            Sending { client: &mut client, imported: &mut imported, progress: &mut progress, verdicts: 0 };
+        let mut sending = Sending { client: &mut client, imported: &mut imported, progress: &mut progress };
         let sent = if plan.is_large() {
             sending.in_loads(&mut plan, cluster, site).await
         } else {
@@ -226,8 +225,6 @@ struct Sending<'a, P> {
     client: &'a mut Client,
     imported: &'a mut Imported,
     progress: P,
-    /// How many of its constraints have been judged.
-    verdicts: usize,
 }
 
 impl<P: FnMut(Progress)> Sending<'_, P> {
@@ -241,11 +238,19 @@ impl<P: FnMut(Progress)> Sending<'_, P> {
         while self.client.unsaved() > 0 {
             self.hear().await?;
         }
-        if self.verdicts < constraints {
+        // A line of the file can become no definition, or several.
+        if self.client.awaits_verdicts() {
             (self.progress)(Progress::at("saved; waiting for the verdicts"));
         }
-        while self.verdicts < constraints {
-            self.hear().await?;
+        while self.client.awaits_verdicts() {
+            timeout(LOOK_INTERVAL, self.hear()).await.ok().transpose()?;
+        }
+        self.take_the_rest()
+    }
+
+    fn take_the_rest(&mut self) -> Result<()> {
+        while let Some(event) = self.client.try_next() {
+            self.take(event)?;
         }
         Ok(())
     }
@@ -328,10 +333,7 @@ impl<P: FnMut(Progress)> Sending<'_, P> {
             }
             while timeout_at(due, self.hear()).await.ok().transpose()?.is_some() {}
         }
-        while let Some(event) = self.client.try_next() {
-            self.take(event)?;
-        }
-        Ok(true)
+        self.take_the_rest().map(|()| true)
     }
 
     /// Waits a while if the client can only deposit.
@@ -368,10 +370,7 @@ impl<P: FnMut(Progress)> Sending<'_, P> {
 
     fn take(&mut self, event: Event) -> Result<()> {
         match event {
-            Event::Verdict { verdict, own: true } => {
-                self.verdicts += 1;
-                self.imported.rejected.extend(verdict.rejection);
-            }
+            Event::Verdict { verdict, own: true } => self.imported.rejected.extend(verdict.rejection),
             Event::Unconfirmed { .. } => {
                 bail!("the import is not known to be saved; look before you repeat it")
             }

@@ -444,6 +444,11 @@ impl LocalCopy {
         self.state.is_open()
     }
 
+    /// Whether the verdict on some own definition is still to be told.
+    pub fn awaits_verdicts(&self) -> bool {
+        self.own.awaits_verdicts()
+    }
+
     /// How many own edits are not yet saved, with any that are set aside.
     pub fn unsaved(&self) -> usize {
         self.outbox.unreported().len() + self.edits_aside()

@@ -62,6 +62,10 @@ impl Own {
         }
     }
 
+    pub(crate) fn awaits_verdicts(&self) -> bool {
+        !self.definitions.is_empty()
+    }
+
     /// The writers whose definitions await a verdict. A snapshot leaves them out once they are retired.
     pub(crate) fn definers(&self) -> BTreeSet<Writer> {
         self.definitions.keys().map(|id| id.writer()).collect()

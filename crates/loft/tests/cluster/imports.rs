@@ -207,3 +207,20 @@ fn the_rest_of_an_import_whose_site_has_died_is_not_saved_unseen() {
         }
     });
 }
+
+#[test]
+fn an_import_ends_though_a_relation_holds_already_and_so_gets_no_verdict() {
+    let cluster = Cluster::start(&ALONE);
+    let lines = [
+        json!({"shape": "A", "kind": "pipe", "x2": 1000, "bore": 50}),
+        json!({"shape": "B", "kind": "pipe", "x2": 1000, "bore": 50}),
+        json!({"shape": "C", "kind": "pipe", "x2": 1000, "bore": 50}),
+        json!({"constraint": "c1", "eq": "B.bore = A.bore"}),
+        json!({"constraint": "c2", "eq": "C.bore = B.bore"}),
+        json!({"constraint": "c3", "eq": "A.bore = C.bore", "restate": true}),
+    ];
+    let file = cluster.dir().with_file_name("ring.jsonl");
+    std::fs::write(&file, String::from_iter(lines.map(|line| format!("{line}\n")))).unwrap();
+    assert!(loft().arg("import").arg(file).arg("--cluster").arg(cluster.path()).status().unwrap().success());
+    assert_eq!(cluster.copy("a").sync().get("C.bore"), 50);
+}
