@@ -4,7 +4,10 @@
 //! elsewhere only if that loses nothing: the codes `1.4404`, `7.10` and `0042` stay texts.
 
 use loft_layout::{Field, Layout, ShapeView, Value, format_mm, name_key, tidied};
-use loft_piping::{AGAINST, DECLARATIONS, FACING, MOUNTS, RANKS, SEAT, TURNED_ROUND, VALVE_TYPE};
+use loft_piping::spec::SPEC;
+use loft_piping::{
+    AGAINST, DECLARATIONS, FACING, FIELD_WELDS, MOUNTS, RANKS, SEAT, TURNED_ROUND, VALVE_TYPE,
+};
 
 use crate::figure::{SYSTEM, noun};
 use crate::length::{Unread, parse_length, read_length};
@@ -15,6 +18,9 @@ use crate::print::{ENCLOSES, FONT, LABEL_AT, LABEL_SHIFTS};
 const OWN_TEXTS: [&[&str]; 3] =
     [&[SYSTEM, FACING, VALVE_TYPE, MIRRORED, LABEL_AT, ENCLOSES, AGAINST], &DECLARATIONS, &MOUNTS];
 const OWN_LENGTHS: [&[&str]; 3] = [&[FONT, SEAT, TURNED_ROUND], &LABEL_SHIFTS, &RANKS];
+
+/// The field weld at a pipe's end. No number spells it.
+const AT_THE_END: &str = "-0";
 
 /// An attribute that somebody has named.
 pub struct Typed {
@@ -34,6 +40,7 @@ impl Typed {
         let name = (names().find(|name| *name == typed))
             .or(is_own_text(&lower).map(|_| &*lower))
             .or(names().max())
+            .or([SPEC, FIELD_WELDS].into_iter().find(|it| *it == lower.replace([' ', '-'], "_")))
             .unwrap_or(&new);
         let has_numbers = alike.iter().filter(|it| it.name() == name).map(|it| !it.is_text()).max();
         Self { name: name.into(), has_numbers }
@@ -68,6 +75,7 @@ impl Typed {
         let text = &*if self.name == "label" { text.into() } else { tidied(text) };
         let is_meant = |&length: &i64| match self.fixed_as_text(shape) {
             Some(true) => false,
+            _ if self.name == FIELD_WELDS && text == AT_THE_END => false,
             _ if text.ends_with("mm") || is_own_text(&self.name).is_some() => true,
             Some(false) => digits(text) == digits(&format_mm(length)) && !has_fourth_decimal(text),
             None if self.has_numbers == Some(true) => unmarked(&format_mm(length)) == unmarked(text),
@@ -100,6 +108,10 @@ impl Typed {
 
     /// The same in a form, which says what is wrong. Emptying a further attribute takes it away.
     pub fn value_in_form(&self, shape: Option<ShapeView>, text: &str) -> Result<Value, String> {
+        let text = &*match &*self.name {
+            FIELD_WELDS => field_welds(text, |it| parse_length(it).ok())?,
+            _ => text.into(),
+        };
         let (length, fixed) = (parse_length(text), self.fixed_as_text(shape));
         let attribute = shape.and_then(|shape| shape.attribute(&self.name));
         let is_own = is_own_text(&self.name).is_some();
@@ -126,6 +138,25 @@ impl Typed {
             value => Ok(value),
         }
     }
+}
+
+/// A typed list of field welds, as the layout spells it. `read` reads one length, by its source's decimal mark.
+pub fn field_welds(typed: &str, mut read: impl FnMut(&str) -> Option<i64>) -> Result<String, String> {
+    let spelt = |word: &str| {
+        // In `1200,300` the comma may part two distances.
+        let is_list = word
+            .split_once(',')
+            .is_some_and(|it| it.1.bytes().take_while(u8::is_ascii_digit).count() > 2 && !it.1.contains('.'));
+        match read(word).filter(|_| !is_list) {
+            Some(0) if word.starts_with(['-', '−']) => Ok(AT_THE_END.into()),
+            Some(distance) => Ok(format_mm(distance)),
+            None => Err(format!(
+                "the field weld “{word:.40}” is not one plain distance: write millimetres with semicolons between, as in 1200.5; -300"
+            )),
+        }
+    };
+    let words = typed.split([';', '\n']).map(str::trim).filter(|it| !it.is_empty());
+    Ok(words.map(spelt).collect::<Result<Vec<String>, _>>()?.join("; "))
 }
 
 /// A number without its decimal and thousands marks.

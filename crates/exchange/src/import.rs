@@ -209,7 +209,7 @@ impl Incoming {
 }
 
 /// The files of two parts can have the same row of a specification.
-fn is_known_row(layout: &Layout, request: &Request) -> bool {
+pub(crate) fn is_known_row(layout: &Layout, request: &Request) -> bool {
     let Request::Create { shape, kind, values } = request else { return false };
     let known = layout.shape(shape).filter(|it| kind == ROW_KIND && it.kind() == ROW_KIND);
     known.is_some_and(|it| {

@@ -108,7 +108,7 @@ impl Run {
     }
 
     /// How far a spot is from its line, however far that is taken.
-    pub(crate) fn offset_of(self, spot: Spot) -> i64 {
+    pub fn offset_of(self, spot: Spot) -> i64 {
         apart(spot, self.at(self.along(spot)))
     }
 

@@ -85,6 +85,20 @@ impl Code {
 }
 
 impl Size {
+    /// In the order of the columns.
+    pub const ALL: [Self; SIZES] = [
+        Self::Outside,
+        Self::Elbow90,
+        Self::Elbow45,
+        Self::Tee,
+        Self::Reducer,
+        Self::Flange,
+        Self::BendRadius,
+        Self::Gap,
+        Self::Stock,
+        Self::Spool,
+    ];
+
     /// Its heading.
     pub fn heading(self) -> &'static str {
         columns()[self as usize]
@@ -188,9 +202,15 @@ pub fn specifications(layout: &Layout) -> BTreeMap<&str, Vec<Row<'_>>> {
     all
 }
 
-/// The edits that give a specification just these rows, by bore. A frozen row must stay as it is.
-pub fn replacing(layout: &Layout, spec: &str, rows: &BTreeMap<i64, Cells>) -> Result<Vec<Request>, String> {
-    let (mut edits, mut new) = (Vec::new(), rows.clone());
+/// The edits that give a specification just these rows, by bore, and how many rows they change. A frozen row must stay as it is.
+///
+/// They write every cell, changed or not. So of two lists that are imported at once, the later stands whole.
+pub fn replacing(
+    layout: &Layout,
+    spec: &str,
+    rows: &BTreeMap<i64, Cells>,
+) -> Result<(Vec<Request>, usize), String> {
+    let (mut edits, mut new, mut changed) = (Vec::new(), rows.clone(), 0);
     let mut old = specifications(layout).remove(spec).unwrap_or_default();
     old.sort_by_key(|row| !row.shape.is_frozen());
     for row in old {
@@ -202,22 +222,27 @@ pub fn replacing(layout: &Layout, spec: &str, rows: &BTreeMap<i64, Cells>) -> Re
                 freeze.sign()
             ));
         }
+        changed += usize::from(wanted != Some(row.cells()));
         let Some(wanted) = wanted else {
             edits.push(Request::Delete { shape: id.into() });
             continue;
         };
-        let changes =
-            ATTRIBUTES.into_iter().zip(row.cells()).zip(wanted).filter(|((_, old), new)| old != new);
+        // A write would turn a constraint round, or be held by it.
+        let is_free =
+            |name| !row.shape.is_frozen() && row.shape.attribute(name).is_none_or(|it| it.is_source());
+        let cells = ATTRIBUTES.into_iter().zip(row.cells()).zip(wanted);
+        let changes = cells.filter(|((name, old), new)| old != new || is_free(*name));
         let values =
             changes.map(|((name, _), new)| (attribute_name(&id, name), new.unwrap_or(Value::Absent)));
         edits.extend(
             Some(Vec::from_iter(values)).filter(|it| !it.is_empty()).map(|values| Request::Set { values }),
         );
     }
+    changed += new.len();
     edits.extend(new.into_iter().map(|(bore, cells)| Request::Create {
         shape: row_id(spec, bore),
         kind: ROW_KIND.into(),
         values: ATTRIBUTES.into_iter().zip(cells).filter_map(|(name, it)| Some((name.into(), it?))).collect(),
     }));
-    Ok(edits)
+    Ok((if changed > 0 { edits } else { Vec::new() }, changed))
 }

@@ -14,6 +14,7 @@ use loft_piping::MOUNTS;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::piece::{Piece, resolve_data, spread_data};
+use super::rows::{drop_known_rows, rows_of};
 use super::sketch::Sketch;
 use super::ties::{ENDS, OFFSETS, SIDES, Tie};
 use crate::export::drawio::holders;
@@ -62,7 +63,10 @@ pub fn fit(
     let (mut edits, mut names, mut attributes) = (Vec::new(), Default::default(), FxHashMap::default());
     let mut meanings = Meanings::default();
     for mut page in pages {
-        let Some(bounds) = page.pieces.iter().map(Piece::area).reduce(Area::union) else { continue };
+        let Some(bounds) = page.pieces.iter().map(Piece::area).reduce(Area::union) else {
+            edits.extend(rows_of(&page)?);
+            continue;
+        };
         // A page of Loft's own comes back exactly as it left, so it is known by its ids, and keeps its place.
         // A renamed piece that is not like the holder of its id could not be known so, and is given an origin.
         let origin = origin(&page);
@@ -105,8 +109,9 @@ pub fn fit(
         }
         page.ranges.iter().for_each(|run| spread_data(&mut page.pieces[run.clone()]));
         page.pieces.iter().for_each(|piece| meanings.add(piece.meanings));
+        let rows = rows_of(&page)?;
         edits.append(&mut requests(
-            page,
+            (page, rows),
             &origin,
             shift,
             meanings.leaving_off()?,
@@ -115,6 +120,7 @@ pub fn fit(
             report,
         ));
     }
+    drop_known_rows(&mut edits, layout)?;
     edits.splice(..0, meanings.leaving_off()?);
     Ok((edits, meanings))
 }
@@ -125,7 +131,7 @@ fn has_kind(layout: &Layout, piece: &Piece) -> Option<bool> {
 }
 
 fn requests(
-    page: Sketch,
+    (page, rows): (Sketch, Vec<Request>),
     origin: &str,
     shift: [i64; 2],
     leaving_off: Vec<Request>,
@@ -148,7 +154,8 @@ fn requests(
         names.push(name);
     }
     edits.iter_mut().for_each(|shape| rename_mounts(shape, &renamed));
-    let mut checks = Vec::new();
+    edits.extend(rows);
+    let (shapes, mut checks) = (edits.len(), Vec::new());
     let mut named = |mut edit: Request| {
         if let Request::Define { constraint, .. } = &mut edit {
             *constraint = constraint_names.fresh(constraint, |name| layout.constraint(name).is_some());
@@ -172,7 +179,7 @@ fn requests(
         let added = page.ties.iter().filter(is_new).map(|tie| define(tie, &names));
         // The trial must take a pipe's length as the layout will.
         let carried = carried.map(|carried| [leaving_off, carried].concat());
-        let essential = carried.as_ref().map(|carried| names.len() + carried.len());
+        let essential = carried.as_ref().map(|carried| shapes + carried.len());
         edits.extend(carried.into_iter().flatten().chain(added).map(&mut named));
         if let Some(tried) = essential.and_then(|essential| all_hold(&mut edits, essential)) {
             for pipe in disconnected(&page.connections, &names, &tried) {
@@ -182,7 +189,7 @@ fn requests(
             return edits;
         }
         report.note("Loft's constraints no longer hold, so new ones were made from the drawing", &page.name);
-        edits.truncate(names.len());
+        edits.truncate(shapes);
     }
     edits.extend(page.ties.iter().map(|tie| named(define(tie, &names))));
     edits.append(&mut checks);

@@ -15,6 +15,7 @@ mod label;
 mod piece;
 mod place;
 mod route;
+mod rows;
 mod sketch;
 mod square;
 pub(crate) mod stance;

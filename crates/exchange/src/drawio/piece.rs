@@ -2,10 +2,10 @@
 
 use loft_drawing::length::read_length;
 use loft_drawing::print::LABEL_SHIFTS;
-use loft_drawing::typed::Typed;
+use loft_drawing::typed::{Typed, field_welds};
 use loft_formats::{FormatError, Meanings, Object};
 use loft_layout::{Field, Layout, MAX_NAME_BYTES, MAX_TEXT_BYTES, Value};
-use loft_piping::{DECLARATIONS, MOUNTS};
+use loft_piping::{DECLARATIONS, FIELD_WELDS, MOUNTS};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::text::cut;
@@ -159,7 +159,13 @@ pub fn resolve_data(
     for at in (0..piece.values.len()).rev() {
         let (name, Value::Text(text)) = &piece.values[at] else { continue };
         let typed = met.entry(loft_layout::name_key(name)).or_insert_with(|| Typed::named(layout, name));
-        let value = typed.value_in_file(None, text, read_length(text, '.').ok());
+        let read = |text: &str| read_length(text, '.').ok();
+        let spelt = (typed.name == FIELD_WELDS).then(|| field_welds(text, read));
+        if matches!(spelt, Some(Err(_))) {
+            report.note("field welds that are not plain distances with semicolons between", &piece.id);
+        }
+        let text = &spelt.and_then(Result::ok).unwrap_or_else(|| text.clone());
+        let value = typed.value_in_file(None, text, read(text));
         let fits = match Field::named(&typed.name, true) {
             Field::Bore => piece.kind == "pipe" && matches!(value, Value::Number(1..)),
             field => field.is_text() && field.can_be_added(),

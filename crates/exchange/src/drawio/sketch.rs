@@ -21,7 +21,7 @@ use super::route::NEARLY;
 use super::stance::{mark_enclosures, orient};
 use super::ties::{Tie, ties};
 use crate::Report;
-use crate::export::drawio::{CONSTRAINTS, DATA, drawn_as};
+use crate::export::drawio::{CONSTRAINTS, DATA, ROWS, drawn_as};
 use crate::export::sheet::{NO_SYSTEM, PIPE_WIDTH};
 use crate::export::xml::escaped;
 use crate::text::cut;
@@ -49,6 +49,8 @@ pub struct Sketch {
     pub is_export: bool,
     /// For such a page, or one with cells pasted from it, Loft's constraints, as lines of a layout file.
     pub constraints: Option<String>,
+    /// The rows of specifications that it carries, in the same form.
+    pub rows: String,
 }
 
 pub struct Sketcher<'a> {
@@ -137,7 +139,8 @@ impl Sketcher<'_> {
         // A page of Loft's own has its constraints, and needs these ties only if it has been edited.
         let report = if is_export { &mut Report::default() } else { &mut *self.report };
         let ties = ties(&page, &placed, &ranges, &mut pieces, self.unit, report);
-        Ok(Sketch { name: page.name, pieces, ranges, ties, connections, is_export, constraints })
+        let rows = page.cells.iter().filter_map(|cell| cell.datum(ROWS)).collect();
+        Ok(Sketch { name: page.name, pieces, ranges, ties, connections, is_export, constraints, rows })
     }
 
     /// Reports what was changed in draw.io about a shape of Loft's own, where its data decides.

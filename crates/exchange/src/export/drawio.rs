@@ -3,13 +3,14 @@
 //!
 //! What draw.io has no place for travels as data, so that an import gives the layout back: each cell's `loft`
 //! attribute is the rest of its shape's line in a layout file, and `loftConstraints` holds the lines of the
-//! constraints whose newest shape it is. The root has an empty `loft`. What [counts](loft_formats::Meanings) comes before `kind`.
+//! constraints whose newest shape it is. The root has an empty `loft`, and in `loftRows` the lines of the rows of
+//! specifications. What [counts](loft_formats::Meanings) comes before `kind`.
 
 use std::borrow::Cow;
 use std::io::{self, Write};
 
 use loft_drawing::print::{FONT, LABEL_AT, LABEL_SHIFTS, Print};
-use loft_formats::{ObjectWriter, take_counted};
+use loft_formats::{ObjectWriter, shape_line, take_counted};
 use loft_layout::{Field, Value, format_mm};
 
 use super::sheet::{HULL, Layer, PIPE_WIDTH, Sheet, mm, write_each};
@@ -22,6 +23,8 @@ use crate::drawio::stance::{DIRECTIONS, IN_LINE, VALVE_STYLES};
 pub const DATA: &str = "loft";
 /// The attribute that carries constraints.
 pub const CONSTRAINTS: &str = "loftConstraints";
+/// The attribute that carries the rows of specifications.
+pub const ROWS: &str = "loftRows";
 /// The ids of the root and the layers start with this, and those of shapes never do.
 const OWN_IDS: &str = "loft-cell-";
 /// Many versions of draw.io look cells up in a JavaScript array, so a file with one of these ids does not open.
@@ -35,10 +38,14 @@ pub fn write(sheet: &Sheet, output: &mut impl Write) -> io::Result<()> {
     let page = sheet.options.provenance().unwrap_or("Layout".into());
     writeln!(output, r#"<mxfile host="Loft"><diagram name="{}" id="loft">"#, escaped(&page))?;
     writeln!(output, r#"<mxGraphModel grid="0" page="0"><root>"#)?;
-    writeln!(output, r#"<object id="{OWN_IDS}root" label="" {DATA}=""><mxCell/></object>"#)?;
     let (layers, slots, weight) = (sheet.layers(), sheet.by_slot(), sheet.line_weight_mm());
     let mut constraints = vec![String::new(); slots.len()];
-    sheet.constraint_lines().for_each(|(slot, line)| constraints[slot].extend([&*line, "\n"]));
+    let rows = sheet.rows();
+    sheet.constraint_lines(&rows).for_each(|(slot, line)| constraints[slot].extend([&*line, "\n"]));
+    write!(output, r#"<object id="{OWN_IDS}root" label="" {DATA}="""#)?;
+    write_lines(ROWS, rows.iter().map(|&it| shape_line(it) + "\n").collect(), output)?;
+    write_lines(CONSTRAINTS, rows.iter().map(|it| &*constraints[it.slot() as usize]).collect(), output)?;
+    writeln!(output, "><mxCell/></object>")?;
     if layers.is_empty() {
         writeln!(output, r#"<mxCell id="{OWN_IDS}layer" parent="{OWN_IDS}root"/>"#)?;
     }
@@ -58,6 +65,11 @@ pub fn write(sheet: &Sheet, output: &mut impl Write) -> io::Result<()> {
 /// JSON escapes the other characters that XML cannot hold.
 fn json_safe(json: String) -> String {
     if json.is_ascii() { json } else { json.replace('\u{fffe}', "\\ufffe").replace('\u{ffff}', "\\uffff") }
+}
+
+/// Writes an attribute with some lines of a layout file, if there are any.
+fn write_lines(name: &str, lines: String, output: &mut impl Write) -> io::Result<()> {
+    if lines.is_empty() { Ok(()) } else { write!(output, r#" {name}="{}""#, escaped(&json_safe(lines))) }
 }
 
 fn cell_id<'a>(print: &Print<'a>) -> Cow<'a, str> {
@@ -87,9 +99,7 @@ fn open_object(print: &Print, constraints: String, output: &mut impl Write) -> i
             _ => data = data.value(&field, &value),
         }
     }
-    if !constraints.is_empty() {
-        write!(output, r#" {CONSTRAINTS}="{}""#, escaped(&json_safe(constraints)))?;
-    }
+    write_lines(CONSTRAINTS, constraints, output)?;
     write!(output, r#" {DATA}="{}">"#, escaped(&json_safe(data.finish())))
 }
 

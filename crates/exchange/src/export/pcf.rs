@@ -2,10 +2,10 @@
 //!
 //! A weld spans its gap, so components meet end to end, and a pipe's ends are those of the piece to cut.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 
-use loft_layout::format_mm;
+use loft_layout::{format_mm, name_key};
 use loft_piping::{Component, Form, Item, Port, Run, ShapePiping, Spot};
 
 use super::ExportOptions;
@@ -14,7 +14,19 @@ use crate::spools::Making;
 
 const HEAD: &str = "ISOGEN-FILES ISOGEN.FLS\r\nUNITS-BORE MM\r\nUNITS-CO-ORDS MM\r\nUNITS-WEIGHT KGS\r\nUNITS-BOLT-DIA MM\r\nUNITS-BOLT-LENGTH MM\r\n";
 /// The symbols of the types of valve, before the two letters for its ends. Any other has the plain one.
-const VALVES: [(&str, &str); 4] = [("gate", "VT"), ("globe", "VG"), ("ball", "VB"), ("check", "VC")];
+const VALVES: [(&str, &str); 7] = [
+    ("gate", "VT"),
+    ("globe", "VG"),
+    ("ball", "VB"),
+    ("check", "VC"),
+    ("butterfly", "VY"),
+    ("needle", "VN"),
+    ("plug", "VP"),
+];
+/// A release from before level 9 keeps its file, which had only so many of them.
+const VALVES_IN_0_6_0: usize = 4;
+/// A fitting whose middle is further off the line between its ends turns a corner.
+const OFF_THE_LINE: i64 = 2500;
 
 /// Users' text, as one line of ASCII, which readers take in any encoding.
 fn plain(text: &str) -> String {
@@ -22,6 +34,11 @@ fn plain(text: &str) -> String {
         if it == ' ' || it.is_ascii_graphic() { it.into() } else { format!("<U+{:04X}>", u32::from(it)) }
     };
     text.trim().chars().map(escaped).collect()
+}
+
+/// A name in one word that still shows its spaces.
+fn spaced(name: &str) -> String {
+    name.replace(' ', "_")
 }
 
 fn place([x, y, z]: Spot) -> String {
@@ -62,18 +79,78 @@ fn in_order(component: &Component) -> Vec<Port> {
     ports
 }
 
-fn record(making: &Making, component: &Component, materials: &mut BTreeMap<String, String>) -> Record {
+fn is_as_in_0_6_0(component: &Component) -> bool {
+    component.pipe.layout().is_as_in_0_6_0()
+}
+
+fn end_type(component: &Component, port: &Port) -> &'static str {
     let is_faced = matches!(component.kind(), "flange" | "pump") || component.kind().ends_with("valve");
-    let ends = |port: &Port| match port.weld {
+    match port.weld {
         Some(_) => "BW",
         None if is_faced => "FL",
         None => "",
+    }
+}
+
+/// The keyword and the symbol of a valve or of equipment. A reader draws by those, so they go by where its ports are.
+fn valve_or_equipment(component: &Component) -> (&'static str, Option<String>) {
+    let (is_old, kind) = (is_as_in_0_6_0(component), component.shape().and_then(|it| it.valve_type()));
+    let valves = if is_old { &VALVES[..VALVES_IN_0_6_0] } else { &VALVES };
+    let turns = |one: Port, other: Port| Run([one.at, other.at]).offset_of(component.centre) > OFF_THE_LINE;
+    let straight = ("VALVE", valves.iter().find(|it| Some(it.0) == kind.as_deref()).map_or("VV", |it| it.1));
+    let (keyword, symbol) = match (component.kind().ends_with("valve"), &component.ports[..]) {
+        (false, _) if is_old => return ("MISC-COMPONENT", None),
+        (true, _) if is_old => straight,
+        (true, [_, _, _]) => ("VALVE-3WAY", "V3"),
+        (true, [_, _, _, _]) => ("VALVE-4WAY", "V4"),
+        (true, &[one, other]) if turns(one, other) => ("VALVE-ANGLE", "AV"),
+        (true, _) => straight,
+        (false, &[one, other]) if turns(one, other) => ("MISC-COMPONENT-ANGLE", "BA"),
+        (false, _) => ("MISC-COMPONENT", "NC"),
     };
-    let valve = || {
-        let kind = component.shape().and_then(|it| it.valve_type());
-        let symbol = VALVES.iter().find(|it| Some(it.0) == kind.as_deref()).map_or("VV", |it| it.1);
-        symbol.to_owned() + component.ports.first().map_or("FL", ends)
+    let ends = component.ports.first().map(|it| end_type(component, it)).filter(|it| !it.is_empty());
+    (keyword, Some([symbol, ends.unwrap_or("FL")].concat()))
+}
+
+/// What readers count and order by.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct Material {
+    part: String,
+    /// What it is, with its size. Without a part number, the specification tells two apart as well.
+    sort: String,
+}
+
+/// A component's material and its description.
+fn material(making: &Making, component: &Component) -> (Material, String) {
+    let (row, title) =
+        (component.own_row(), making.title_of(component).replace('°', " deg").replace('×', "x"));
+    let bore = format_mm(row.map(|it| it.bore).or(component.ports.first().map(|it| it.bore)).unwrap_or(0));
+    let valve = component.shape().and_then(|it| it.valve_type()).filter(|_| !is_as_in_0_6_0(component));
+    let sort = format!("{}{title} DN{bore}", valve.map_or(String::new(), |it| it + " "));
+    let (part, description) =
+        (plain(component.part()), plain(&format!("{} {sort}", row.map_or("", |it| it.spec))));
+    let sort = if part.is_empty() { description.clone() } else { plain(&sort) };
+    (Material { part, sort }, description)
+}
+
+/// A name for each of some things: the first of its two, or if another has that too the second, and if need be a number.
+fn names_for<'a, T: Ord>(
+    things: impl Iterator<Item = &'a T>,
+    names_of: impl Fn(&T) -> [String; 2],
+    is_old: bool,
+) -> BTreeMap<&'a T, String> {
+    let (things, mut counts) = (BTreeMap::from_iter(things.map(|it| (it, names_of(it)))), BTreeMap::new());
+    things.values().for_each(|[short, _]| *counts.entry(short.clone()).or_insert(0) += 1);
+    let mut taken = BTreeSet::from_iter(counts.iter().filter(|it| *it.1 == 1).map(|it| it.0.clone()));
+    let name = |(thing, [short, long]): (_, [String; 2])| {
+        let mut longer = (1..).map(|n| if n == 1 { long.clone() } else { format!("{long}-{n}") });
+        let is_shared = counts[&short] > 1 && !is_old;
+        (thing, is_shared.then(|| longer.find(|it| taken.insert(it.clone()))).flatten().unwrap_or(short))
     };
+    things.into_iter().map(name).collect()
+}
+
+fn record(making: &Making, component: &Component, code: &str) -> Record {
     let derived = if let Item::Derived(it) = &component.item { Some(it) } else { None };
     let (keyword, symbol) = match (component.kind(), derived.map(|it| it.form)) {
         ("pipe", _) => ("PIPE", None),
@@ -82,8 +159,7 @@ fn record(making: &Making, component: &Component, materials: &mut BTreeMap<Strin
         ("tee", _) => ("TEE", Some("TEBW".into())),
         ("reducer", _) => ("REDUCER-CONCENTRIC", Some("RCBW".into())),
         ("flange", _) => ("FLANGE", Some("FLWN".into())),
-        (kind, _) if kind.ends_with("valve") => ("VALVE", Some(valve())),
-        _ => ("MISC-COMPONENT", None),
+        _ => valve_or_equipment(component),
     };
     let names = ["END-POINT", "END-POINT", "BRANCH1-POINT", "BRANCH2-POINT"];
     let ports = in_order(component);
@@ -92,28 +168,20 @@ fn record(making: &Making, component: &Component, materials: &mut BTreeMap<Strin
         .inlet()
         .and_then(|inlet| ports.iter().take(2).position(|it| it.at == component.ports[inlet].at));
     let ports = names.into_iter().zip(ports);
-    let record = ports.fold(Record::of(keyword), |record, (name, port)| record.end(name, &port, ends(&port)));
-
-    let (row, title) =
-        (component.own_row(), making.title_of(component).replace('°', " deg").replace('×', "x"));
-    let bore = format_mm(row.map(|it| it.bore).or(component.ports.first().map(|it| it.bore)).unwrap_or(0));
-    let description = plain(&format!("{} {title} DN{bore}", row.map_or("", |it| it.spec)));
-    let code =
-        Some(plain(component.part())).filter(|it| !it.is_empty()).unwrap_or(description.replace(' ', "-"));
-    materials.entry(code.clone()).or_insert(description);
+    let record = ports.fold(Record::of(keyword), |record, (name, port)| {
+        record.end(name, &port, end_type(component, &port))
+    });
     let radius =
         derived.filter(|_| keyword == "BEND").and_then(|it| it.row.size(loft_piping::spec::Size::BendRadius));
     let spool = component.spool.map(|it| plain(&making.works.spools[it].name));
+    let has_centre = !matches!(keyword, "PIPE" | "REDUCER-CONCENTRIC" | "FLANGE" | "MISC-COMPONENT");
     record
-        .maybe(
-            "CENTRE-POINT",
-            matches!(keyword, "ELBOW" | "BEND" | "TEE" | "VALVE").then(|| place(component.centre)),
-        )
+        .maybe("CENTRE-POINT", has_centre.then(|| place(component.centre)))
         .maybe("SKEY", symbol)
         .maybe("FLOW", flow.map(|it| (it + 1).to_string()))
         .maybe("ANGLE", derived.and_then(|it| it.angle()).map(|angle| ((angle + 5) / 10).to_string()))
         .maybe("BEND-RADIUS", radius.map(format_mm))
-        .with("ITEM-CODE", &code)
+        .with("ITEM-CODE", code)
         .maybe("TAG", component.shape().and_then(ShapePiping::tag).map(|it| plain(&it)))
         .with(if spool.is_some() { "FABRICATION-ITEM" } else { "ERECTION-ITEM" }, "")
         .maybe("SPOOL-IDENTIFIER", spool)
@@ -143,23 +211,37 @@ fn joints(making: &Making, at: usize) -> impl Iterator<Item = Record> {
 
 /// Each system and specification is a pipeline.
 pub fn write(making: &Making, options: &ExportOptions, output: &mut impl Write) -> io::Result<()> {
-    let (mut lines, mut materials) = (BTreeMap::<_, String>::new(), BTreeMap::new());
-    for (at, component) in making.works.components.iter().enumerate().filter(|it| making.is_wanted(it.0)) {
+    let wanted = making.works.components.iter().enumerate().filter(|it| making.is_wanted(it.0));
+    let wanted = Vec::from_iter(wanted.map(|(at, it)| (at, it, material(making, it))));
+    let is_old = wanted.first().is_some_and(|it| is_as_in_0_6_0(it.1));
+    let codes_of = |Material { part, sort }: &Material| match (&**part, sort.replace(' ', "-")) {
+        ("", code) => [code, spaced(sort)],
+        (_, code) => [part.clone(), format!("{part}-{code}")],
+    };
+    let codes = names_for(wanted.iter().map(|it| &it.2.0), codes_of, is_old);
+    let (mut lines, mut materials, mut spellings) =
+        (BTreeMap::<_, String>::new(), BTreeMap::new(), BTreeMap::new());
+    for (at, component, (material, description)) in &wanted {
+        materials.entry(&codes[material]).or_insert(description);
         let system = component.pipe.attribute("system").and_then(|it| it.text()).unwrap_or("");
+        let system = if is_old { system } else { spellings.entry(name_key(system)).or_insert(system) };
         let line = lines
             .entry((plain(system), component.row.map(|it| it.spec), allowances_of(component.pipe)))
             .or_default();
-        line.extend(
-            [record(making, component, &mut materials)].into_iter().chain(joints(making, at)).map(|it| it.0),
-        );
+        let own = record(making, component, &codes[material]);
+        line.extend([own].into_iter().chain(joints(making, *at)).map(|it| it.0));
     }
     output.write_all(HEAD.as_bytes())?;
-    for ((system, spec, allowances), records) in lines {
-        let name = [if system.is_empty() { "no-system" } else { &system }, &plain(spec.unwrap_or("no-spec"))]
+    let references = |(system, spec, _): &(String, Option<&str>, _)| {
+        let name = [if system.is_empty() { "no-system" } else { system }, &plain(spec.unwrap_or("no-spec"))]
             .join("-");
-        let head = Record::of(&format!("PIPELINE-REFERENCE {}", name.replace(' ', "-")))
+        [name.replace(' ', "-"), spaced(&name)]
+    };
+    let references = names_for(lines.keys(), references, is_old);
+    for (line @ (_, spec, allowances), records) in &lines {
+        let head = Record::of(&format!("PIPELINE-REFERENCE {}", references[line]))
             .maybe("PIPING-SPEC", spec.map(plain))
-            .with("ATTRIBUTE1", &format!("allowances {}", plain(&allowances)))
+            .with("ATTRIBUTE1", &format!("allowances {}", plain(allowances)))
             .maybe("ATTRIBUTE2", options.provenance().map(|it| plain(&it)));
         write!(output, "{}{records}", head.0)?;
     }

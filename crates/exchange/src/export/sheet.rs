@@ -1,11 +1,13 @@
 //! The shapes that an export holds, sorted into a layer for each system, and the editor's colours for them.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 
 use loft_drawing::print::{Print, prints};
 use loft_formats::{check_line, constraint_line};
 use loft_layout::{ConstraintView, Crew, Layout, ShapeView};
+use loft_piping::spec::{Row, spec_of};
 use loft_query::{Matcher, Query};
 
 use crate::{Area, ExportOptions};
@@ -71,12 +73,21 @@ impl<'a> Sheet<'a> {
         slots
     }
 
-    /// For each constraint and check that names only its shapes: the slot of the newest of them, and its line in a layout
+    /// The rows of specifications, which are not drawn. A part has those of the specifications that its pipes name.
+    pub fn rows(&self) -> Vec<ShapeView<'a>> {
+        let named =
+            LazyCell::new(|| BTreeSet::from_iter(self.prints.iter().filter_map(|it| spec_of(it.shape))));
+        let rows = self.layout.shapes().filter_map(Row::of);
+        rows.filter(|it| self.query.is_none() || named.contains(it.spec)).map(|it| it.shape).collect()
+    }
+
+    /// For each constraint and check that names only its shapes and some rows: the slot of the newest of them, and its line in a layout
     /// file. The order of its terms must not count, since a layout file does not keep that.
-    pub fn constraint_lines(&self) -> impl Iterator<Item = (usize, String)> {
-        let slots = self.by_slot();
+    pub fn constraint_lines(&self, rows: &[ShapeView]) -> impl Iterator<Item = (usize, String)> {
+        let mut slots = Vec::from_iter(self.by_slot().iter().map(Option::is_some));
+        rows.iter().for_each(|it| slots[it.slot() as usize] = true);
         let newest = move |shapes: &mut dyn Iterator<Item = ShapeView<'a>>| {
-            let held = shapes.map(|shape| slots[shape.slot() as usize].map(|_| (shape.id(), shape.slot())));
+            let held = shapes.map(|shape| slots[shape.slot() as usize].then(|| (shape.id(), shape.slot())));
             Some(held.reduce(|one, other| Some(one?.max(other?)))??.1 as usize)
         };
         let checks: Vec<_> =

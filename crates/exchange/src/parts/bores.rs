@@ -16,12 +16,20 @@ pub struct Bores {
     is_decimal: [bool; 2],
     /// For each mark, the first bore where it could also stand between thousands, and its line.
     doubtful: [Option<(String, usize)>; 2],
+    /// The same, of those where only that gives a likely length.
+    grouped: [Option<(String, usize)>; 2],
 }
 
 impl Bores {
     pub fn new(attribute: &str, separator: u8) -> Self {
         let usual = [(b',', '.'), (b';', ',')].into_iter().find(|it| it.0 == separator).map(|it| it.1);
-        Bores { attribute: attribute.into(), usual, is_decimal: [false; 2], doubtful: [None, None] }
+        Bores {
+            attribute: attribute.into(),
+            usual,
+            is_decimal: [false; 2],
+            doubtful: [None, None],
+            grouped: [None, None],
+        }
     }
 
     /// Takes a doubtful mark for a decimal one, until the list is [checked](Self::check).
@@ -38,13 +46,34 @@ impl Bores {
         Ok(bore)
     }
 
+    /// The same, but a doubtful mark stands between thousands if no other reading is likely.
+    pub fn read_likely(
+        &mut self,
+        cell: &str,
+        line: usize,
+        is_likely: impl Fn(i64) -> bool,
+    ) -> Result<i64, String> {
+        let is_doubtful =
+            |mark: &usize| read_length(&ungrouped(cell), MARKS[1 - mark]) == Err(Unread::Ambiguous);
+        if let Some((mark, decimal)) = (0..2).find(is_doubtful).zip(length(cell))
+            && !is_likely(decimal)
+            && is_likely(decimal * 1000)
+        {
+            self.grouped[mark].get_or_insert_with(|| (shown(cell), line));
+            return Ok(decimal * 1000);
+        }
+        self.read(cell, line)
+    }
+
     /// Refuses a list with a bore that could be read in two ways.
     pub fn check(&self) -> Result<(), FormatError> {
         for (mark, name) in ["point", "comma"].into_iter().enumerate() {
             let is_shown = self.usual.map_or(self.is_decimal[mark], |usual| usual == MARKS[mark]);
-            if let Some((cell, line)) =
-                self.doubtful[mark].as_ref().filter(|_| !is_shown || self.is_decimal[1 - mark])
-            {
+            let decimal = self.doubtful[mark].as_ref().filter(|_| !is_shown || self.is_decimal[1 - mark]);
+            let grouped = self.grouped[mark]
+                .as_ref()
+                .filter(|_| self.is_decimal[mark] || self.doubtful[mark].is_some());
+            if let Some((cell, line)) = decimal.or(grouped) {
                 let cause = format!(
                     "the {} {cell} could have a decimal {name} or a thousands {name}",
                     self.attribute

@@ -2,15 +2,18 @@
 
 use std::sync::Arc;
 
-use loft_drawing::typed::Typed;
+use loft_drawing::typed::{Typed, field_welds};
 use loft_formats::FormatError;
 use loft_layout::{Layout, Value, format_mm};
+use loft_piping::FIELD_WELDS;
+use loft_piping::spec::SPEC;
 use rustc_hash::FxHashMap;
 
-use super::PartList;
-use super::bores::{Bores, length};
+use super::bores::{Bores, is_none, length};
+use super::mangled::{is_date, is_ditto, is_formula_error};
 use super::stamp::Mark;
 use super::table::UNREAD;
+use super::{PartList, Row};
 use crate::Report;
 use crate::report::shown;
 
@@ -23,6 +26,18 @@ pub struct Further {
     pub is_meant: bool,
     /// Whether its heading says to take the name letter for letter.
     pub is_exact: bool,
+}
+
+/// Spells a cell's distances as the layout reads them. What only a spreadsheet would write is held back later.
+fn read_field_welds(value: &mut Value, numbers: &mut Bores, line: usize) -> Result<(), FormatError> {
+    let Value::Text(text) = value else { return Ok(()) };
+    if is_none(text) {
+        text.clear();
+    } else if !is_formula_error(text) && !is_ditto(text) {
+        let read = |it: &str| length(it).filter(|_| !is_date(it)).and_then(|_| numbers.read(it, line).ok());
+        *text = field_welds(text, read).map_err(|cause| FormatError::new(cause).on_line(line))?;
+    }
+    Ok(())
 }
 
 /// One that names an attribute.
@@ -53,6 +68,9 @@ impl PartList {
                 };
                 cell.field = name.clone();
                 cell.needs_number = typed.needs_number(shape);
+                if **name == *FIELD_WELDS && !cell.is_untouched {
+                    read_field_welds(&mut cell.value, numbers, row.line)?;
+                }
                 if typed.holds_number(shape) == Some(true)
                     && let Value::Text(text) = &cell.value
                     && let Some(number) = length(text)
@@ -61,7 +79,7 @@ impl PartList {
                     cell.is_code = value != Value::Number(number);
                     cell.is_untouched |=
                         !cell.is_code && cell.exported == Some(Mark::of(&row.id, &format_mm(number)));
-                    if !cell.is_untouched {
+                    if !cell.is_untouched && **name != *FIELD_WELDS {
                         numbers
                             .read(text, row.line)
                             .map_err(|cause| FormatError::new(cause).on_line(row.line))?;
@@ -81,7 +99,13 @@ impl PartList {
         let mut columns = Columns::default();
         for Further { name: heading, is_meant, is_exact, .. } in &self.further {
             let mut typed = Typed::named(layout, heading);
-            if *is_exact && *typed.name != **heading {
+            // Spaces round a name are a slip, unless it was exported so. With no stamps, only a known name shows a slip.
+            let is_known = typed.has_numbers.is_some() || [SPEC, FIELD_WELDS].contains(&&*typed.name);
+            let was_exported = |row: &Row| {
+                row.stamp.as_ref().map_or(!is_known, |it| it.mark(&row.id, heading) != Mark::of(&row.id, ""))
+            };
+            let is_spelt = || heading.trim() == &**heading || self.rows.iter().any(was_exported);
+            if *is_exact && *typed.name != **heading && is_spelt() {
                 typed = Typed { name: heading.to_string(), has_numbers: None };
             }
             let name = Arc::<str>::from(&*typed.name);

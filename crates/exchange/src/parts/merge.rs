@@ -4,6 +4,7 @@
 //! cell counts as its user's. Whatever else is passed over is reported, so importing a list twice changes nothing.
 //! Where Loft can only guess what was meant, the cell is offered, and its user can take it.
 
+use std::cell::LazyCell;
 use std::collections::hash_map::Entry;
 
 use loft_formats::FormatError;
@@ -211,9 +212,18 @@ impl Row {
     }
 
     /// Whether it could be headings that Loft does not know, if it names no shape. A row of units is right under the first,
-    /// and the id of a shape that is missing mostly has a digit.
-    fn may_start_table(&self, is_first: bool) -> bool {
-        self.stamp.is_none() && (self.follows_gap || !is_first && !self.id.contains(char::is_numeric))
+    /// and that of a shape which is missing has some of the `traits` of the rows that name one.
+    fn may_start_table(&self, is_first: bool, traits: &FxHashSet<(&str, String)>) -> bool {
+        let is_like_others =
+            || self.id.contains(char::is_numeric) && self.traits().any(|it| traits.contains(&it));
+        self.stamp.is_none() && (self.follows_gap || !is_first && !is_like_others())
+    }
+
+    /// What rows of one table may share: an id but for its digits, a text in one column, or having a number there.
+    fn traits(&self) -> impl Iterator<Item = (&str, String)> {
+        let text = |value: &Value| if let Value::Text(text) = value { text.clone() } else { "0".into() };
+        let cells = self.cells.iter().map(move |it| (&*it.field, text(&it.value)));
+        cells.chain([("", self.id.trim().replace(char::is_numeric, ""))])
     }
 
     /// Whether its stamp fits nothing under this id, as when a spreadsheet has turned the id 1.10 into 1.1.
@@ -243,6 +253,8 @@ impl PartList {
         let (mut claims, mut given, mut knows_some) = (Vec::new(), FxHashMap::default(), false);
         let (mut kept, mut last_line, mut may_be_other_table) = (Vec::new(), None, false);
         let attributes = FxHashSet::from_iter(layout.further_names().map(name_key));
+        let named = || self.rows.iter().filter(|it| it.shape(layout).is_ok());
+        let traits = LazyCell::new(|| FxHashSet::from_iter(named().flat_map(Row::traits)));
         let mut chosen = &take.0 | &leave.0;
         for row in &self.rows {
             row.cells
@@ -260,7 +272,7 @@ impl PartList {
                 return Err(FormatError::new(cause).on_line(*line));
             }
             let found = row.shape(layout);
-            may_be_other_table |= found.is_err() && row.may_start_table(last_line.is_none());
+            may_be_other_table |= found.is_err() && row.may_start_table(last_line.is_none(), &traits);
             let follows_gap = last_line.replace(*line).is_some_and(|last| last + 1 < *line);
             if id.trim().is_empty() {
                 continue;

@@ -11,6 +11,7 @@ pub(crate) mod specs;
 pub(crate) mod stamp;
 pub(crate) mod table;
 mod trial;
+mod units;
 
 use std::io::Read;
 use std::sync::Arc;
@@ -24,6 +25,7 @@ use self::further::Further;
 use self::mangled::is_date;
 use self::stamp::{MARKED, Mark, REST, STAMP, Stamp};
 use self::table::Table;
+use self::units::check_unit;
 use crate::export::parts::{ERROR, unguarded};
 use crate::{ImportOptions, Report, text};
 
@@ -81,6 +83,8 @@ impl PartList {
         let (mut rows, mut record) = (Vec::new(), StringRecord::new());
         let mut bores = Bores::new("bore", table.separator);
         let (mut cells, mut follows_gap) = (0, false);
+        let bore_column = table.fields.iter().find(|it| &*it.0 == "bore").map(|it| it.1);
+        let mut unit = table.check_titles(|at| Some(at) == bore_column);
         while let Some(line) = table.next_row(&mut record)? {
             if record == table.headings {
                 continue;
@@ -88,6 +92,13 @@ impl PartList {
             follows_gap |= table.follows_empty_line || record.iter().all(|cell| cell.trim().is_empty());
             let row = read_row(&table, &record, line, &mut bores, report)
                 .map_err(|cause| FormatError::new(cause).on_line(line))?;
+            if unit.is_ok()
+                && (row.cells.is_empty() || !row.id.contains(char::is_numeric))
+                && row.stamp.is_none()
+            {
+                unit = check_unit(&record, |at| Some(at) == bore_column)
+                    .map_err(|cause| FormatError::new(cause).on_line(line));
+            }
             cells += row.cells.len();
             if row.id.trim().is_empty() && !row.cells.is_empty() {
                 report.note("rows that have no id", format_args!("line {line}"));
@@ -103,6 +114,10 @@ impl PartList {
             }
         }
         bores.check()?;
+        let is_new_bore = |it: &Cell| matches!(it.value, Value::Number(_)) && !it.is_untouched;
+        if rows.iter().flat_map(|it| &it.cells).any(is_new_bore) {
+            unit?;
+        }
         Ok(PartList {
             rows,
             overwrite: options.overwrite,

@@ -10,6 +10,7 @@ use loft_layout::Field;
 use super::further::Further;
 use super::mangled::is_ditto;
 use super::stamp::{MARKED, STAMP};
+use super::units::check_unit;
 use crate::export::parts::{FIXED, MOST_FURTHER, SOURCE, guarded, unguarded};
 use crate::report::shown;
 
@@ -42,6 +43,8 @@ pub struct Table<'a> {
     /// A place in the text, and its line.
     counted: (usize, usize),
     pub separator: u8,
+    /// The rows above the headings, each with its line.
+    titles: Vec<(usize, StringRecord)>,
     pub headings: StringRecord,
     pub id: usize,
     /// Each attribute that has a column, and that column.
@@ -106,17 +109,22 @@ fn is_reserved(heading: &str) -> bool {
     doubt(heading).is_some() || known.any(|known| plain(known) == plain(heading))
 }
 
+fn after_prefix(heading: &str) -> Option<&str> {
+    heading.split_once(':').filter(|it| plain(it.0) == plain(EXACT)).map(|it| it.1)
+}
+
 /// The heading that is read as a further attribute.
 pub fn heading_of(name: &str) -> String {
-    let is_plain = !is_reserved(name) && !name.starts_with(EXACT) && guarded(name.trim()) == name;
+    let is_plain = !is_reserved(name) && after_prefix(name).is_none() && guarded(name.trim()) == name;
     if is_plain { name.into() } else { guarded(&format!("{EXACT}{name}")) }
 }
 
-/// What a heading may name.
-fn further(heading: &str, column: usize, is_meant: bool) -> Option<Further> {
+/// What a heading may name. Only Loft's own export means the spaces round a name.
+fn further(heading: &str, column: usize, is_meant: bool, is_export: bool) -> Option<Further> {
     let heading = unguarded(heading);
-    let (name, is_meant) = match heading.trim_start().strip_prefix(EXACT) {
-        Some(name) => (name, true),
+    let (name, is_meant) = match after_prefix(&heading) {
+        Some(name) if is_export => (name, true),
+        Some(name) => (name.trim(), true),
         None if is_reserved(&heading) => return None,
         None => (heading.trim(), is_meant),
     };
@@ -147,7 +155,7 @@ fn is_headings(row: &StringRecord) -> bool {
 }
 
 fn is_further_headings(row: &StringRecord) -> bool {
-    !columns(row, ID).is_empty() && row.iter().any(|cell| further(cell, 0, true).is_some())
+    !columns(row, ID).is_empty() && row.iter().any(|cell| further(cell, 0, true, false).is_some())
 }
 
 /// A list that has Loft's own `id`, and only further attributes, was written for Loft.
@@ -185,6 +193,7 @@ impl<'a> Table<'a> {
             reader,
             counted: (0, 1),
             separator,
+            titles: Vec::new(),
             headings,
             id: 0,
             fields: Vec::new(),
@@ -196,6 +205,7 @@ impl<'a> Table<'a> {
         };
         let (mut headings, mut line) = (StringRecord::new(), None);
         for _ in 0..=title_rows {
+            table.titles.extend(line.map(|line| (line, headings.clone())));
             line = table.next_row(&mut headings)?;
         }
         Ok((Table { headings, ..table }, line))
@@ -226,7 +236,10 @@ impl<'a> Table<'a> {
         // Another firm's list has columns such as `Price`, which must not become attributes.
         let (is_export, is_own) = (table.fixed.is_some(), is_own_headings(&headings));
         let is_meant = |heading: &str| is_export || is_own && !heading.contains(char::is_uppercase);
-        let named = headings.iter().enumerate().filter_map(|(column, it)| further(it, column, is_meant(it)));
+        let named = headings
+            .iter()
+            .enumerate()
+            .filter_map(|(column, it)| further(it, column, is_meant(it), is_export));
         for it in named.take(MOST_FURTHER) {
             if table.further.iter().all(|other| other.name != it.name) {
                 table.fields.push((it.name.clone(), it.column));
@@ -239,6 +252,13 @@ impl<'a> Table<'a> {
             }
         }
         Ok(Table { headings, ..table })
+    }
+
+    /// Refuses a list that gives another unit than millimetres above its headings.
+    pub fn check_titles(&self, has_lengths: impl Fn(usize) -> bool) -> Result<(), FormatError> {
+        self.titles.iter().try_for_each(|(line, row)| {
+            check_unit(row, &has_lengths).map_err(|cause| FormatError::new(cause).on_line(*line))
+        })
     }
 
     /// The headings of the columns that mean nothing to an import.

@@ -404,13 +404,13 @@ fn the_file_of_a_part_has_its_rows_and_its_context() {
     assert_eq!(import(&mut yard, "part.jsonl", &file).unwrap().shapes, 2, "it has those rows already");
 }
 
-fn written(layout: &Layout) -> String {
+pub fn written(layout: &Layout) -> String {
     let mut file = Vec::new();
     write_spec(&specifications(layout)["S"], &mut file).unwrap();
     String::from_utf8(file).unwrap()
 }
 
-fn read(list: &str) -> Result<String, String> {
+pub fn read(list: &str) -> Result<String, String> {
     let mut layout = Layout::new();
     import_spec(&mut layout, "S", list).map(|_| written(&layout))
 }
@@ -432,8 +432,8 @@ fn a_list_is_read_as_people_save_it() {
         ("bore,stock (m)\n50,6", "line 1: the column stock (m) must be in millimetres"),
         ("bore,tee\"\n50,2.5", "must be in millimetres"),
         ("bore,tee\nmm,in\n50,2.5", "line 2: lengths must be in millimetres"),
-        ("bore,stock\n50,6", "line 2: a stock of 6 cannot be in millimetres"),
-        ("bore,stock\n50,\"6,000\"", "decimal comma or a thousands comma"),
+        ("bore,stock\n50,6", "line 2: the stock 6 cannot be in millimetres"),
+        ("bore,tee,stock\n50,\"64,5\",\"6,000\"", "decimal comma or a thousands comma"),
         ("bore,gap\n50,1,6", "line 2: the row has 3 cells"),
         ("bore,gap\n50,01-Jun", "is not a length"),
         ("bore,tee\n50,64\n50,65", "line 3: an earlier row has other figures"),

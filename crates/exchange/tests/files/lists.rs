@@ -76,6 +76,12 @@ fn a_list_that_cannot_be_trusted_changes_nothing_and_says_why() {
             "id,label,part\nV1,\"2 inch,A\nLid,3\",B\n",
             "line 2: a cell opens a quote (\") that takes in the row of Lid",
         ),
+        ("Sizes in inches\nid,bore\nRør 1,2\n", "line 1: lengths must be in millimetres"),
+        ("id,bore\n,in\nRør 1,2\n", "line 2: lengths must be in millimetres"),
+        ("id,bore\nRør 1,2\n1) All sizes in inches\n", "line 3: lengths must be in millimetres"),
+        ("id,attribute:field_welds\nRør 1,\"1200, 2400\"\n", "line 2: the field weld “1200, 2400” is not"),
+        ("id;attribute:field_welds\nRør 1;1200,2400\n", "line 2: the field weld “1200,2400” is not"),
+        ("id;attribute:field_welds\nRør 1;1.200\n", "line 2: the field_welds 1.200 could have"),
         ("id,part,as_exported\nV1,A,L12\n", "line 2: the as_exported cell has been changed"),
         ("id,bore\nRør 1,DN50\n", "line 2: the bore DN50 is not a length"),
         ("Title\nPos;Benennung\n1;x\n", "likeliest row here is: Pos | Benennung"),
@@ -393,9 +399,15 @@ fn a_list_of_ids_and_one_further_attribute_is_read_under_any_heading_of_ids() {
 
 #[test]
 fn rows_under_headings_that_mean_nothing_to_loft_are_offered_and_not_written() {
-    for between in
-        ["\nLine,Coating\n", "Line,Coating\n", ",\nCoats\nLine 2,Coat 1\n", "\n\nP/2,Coat\n", ",Coating\n"]
-    {
+    for between in [
+        "Deck 2,Coating\n",
+        "B12,Coat 1\n",
+        "\nLine,Coating\n",
+        "Line,Coating\n",
+        ",\nCoats\nLine 2,Coat 1\n",
+        "\n\nP/2,Coat\n",
+        ",Coating\n",
+    ] {
         for end in ["\n", "\r\n", "\r"] {
             let (mut layout, file) =
                 (plant(), format!("id,part\nRør 1,K-9\n{between}V1,epoxy\nRør 1,zinc\n"));
@@ -408,4 +420,30 @@ fn rows_under_headings_that_mean_nothing_to_loft_are_offered_and_not_written() {
         let file = "id,part\nRør 1,\"K\n9\"\nV7,K-2\nV1,K-3\n".replace('\n', end);
         assert_eq!(import(&mut plant(), "parts.csv", file).unwrap().updated, Some(2), "a missing shape");
     }
+}
+
+#[test]
+fn field_welds_are_cut_where_a_list_means_them() {
+    use super::fabrication::{cuts, piping, problems, set};
+    let cut = |old: Option<i64>, heading: &str, cell: &str| {
+        let mut layout = piping(&[([0; 3], [3000, 0, 0], 50)]);
+        old.into_iter().for_each(|it| _ = set(&mut layout, serde_json::json!({"A.field_welds": it})));
+        import(&mut layout, "parts.csv", format!("id;{heading}\nA;{cell}\n")).unwrap();
+        assert_eq!(problems(&layout), [""; 0], "{heading}: {cell}");
+        cuts(&layout).join(", ")
+    };
+    for heading in [": field_welds", ":field_welds ", " : Field_Welds", ":field welds"] {
+        assert_eq!(cut(None, &format!("Attribute{heading}"), "1200"), "A 1199 weld, A weld 1799");
+    }
+    for old in [None, Some(700)] {
+        for (cell, pieces) in [
+            ("1 200", "A 1199 weld, A weld 1799"),
+            ("1200 mm", "A 1199 weld, A weld 1799"),
+            ("500,5", "A 499.5 weld, A weld 2498.5"),
+            ("\"500,5; −1 000\"", "A 499.5 weld, A weld 1497.5 weld, A weld 999"),
+        ] {
+            assert_eq!(cut(old, "attribute:field_welds", cell), pieces);
+        }
+    }
+    assert_eq!(cut(None, "attribute:field_welds", "n/a"), "A 3000");
 }

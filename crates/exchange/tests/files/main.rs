@@ -10,11 +10,13 @@ mod exports;
 mod fabrication;
 mod joints;
 mod lists;
+mod pcf;
 mod recuts;
 mod revisions;
 mod round_trips;
 mod routes;
 mod shop_seeds;
+mod specifications;
 mod spools;
 mod symbols;
 

@@ -126,7 +126,8 @@ impl<'a> Plant<'a> {
             Some(_) => return Err(None),
         };
         let place = |word: &str| {
-            let along = parse_mm(word).ok().map(|it| [if it < 0 { length + it } else { it }, it]);
+            let is_from_end = |distance| distance < 0 || word.starts_with('-') && !self.is_as_in_0_6_0;
+            let along = parse_mm(word).ok().map(|it| [if is_from_end(it) { length + it } else { it }, it]);
             along.filter(|it| (0..=length).contains(&it[0])).ok_or_else(|| {
                 let (name, length) = (self.raw().shape_name(pipe), format_mm(length));
                 let message = format!(
