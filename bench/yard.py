@@ -179,6 +179,16 @@ def play(args: argparse.Namespace) -> None:
             sys.exit("a part did not end right: see its log")
 
 
+def cue(args: argparse.Namespace) -> None:
+    """Ends --seconds after this host's copies have begun to play, so a fault that follows it falls during the load."""
+    log = next(Path(args.out).glob(f"{Plan.read().work[0].layout}.*.log"))
+    while "playing" not in log.read_text():
+        time.sleep(0.1)
+    time.sleep(args.seconds)
+    if "syncing" in log.read_text():
+        sys.exit("the load has ended")
+
+
 def report(args: argparse.Namespace) -> None:
     """Merges the results under --out, once they have been gathered from all hosts. Times are in ms."""
     print("".join(f"{head:>8}" for head in HEADS.split()))
@@ -214,7 +224,7 @@ def main() -> None:
     choices = parser.add_subparsers(required=True)
     steps = {
         step: choices.add_parser(step.__name__, help=step.__doc__)
-        for step in (plan, start, fill, deliver, play, report)
+        for step in (plan, start, fill, deliver, play, cue, report)
     }
     for step, flags in steps.items():
         flags.set_defaults(step=step)
@@ -230,6 +240,7 @@ def main() -> None:
     steps[play].add_argument("--seconds", type=int, default=30)
     steps[play].add_argument("--seed", type=int, default=1)
     steps[play].add_argument("--times", type=float, default=1, help="multiplies every rate")
+    steps[cue].add_argument("--seconds", type=float, default=10)
     args = parser.parse_args()
     args.step(args)
 
