@@ -155,7 +155,7 @@ impl Layout {
         let pending = |layout: &Self, con| layout.order(con).0;
         for is_left_out in [|_: &Self, _| false, pending, |_: &Self, _| true] {
             let left_out: Vec<Con> = all.clone().filter(|&con| is_left_out(self, con)).collect();
-            if self.solver.activate_together(&left_out) {
+            if self.solver.activate_together(&left_out, |shape, attr| self.shapes.is_position(shape, attr)) {
                 return self.retry_all(&left_out);
             }
         }

@@ -59,7 +59,7 @@ impl Solver {
         let attrs =
             smallvec::SmallVec::<[_; 2 * FETCHED]>::from_iter(nodes.map(|it| self.graph.nodes[it].attr()));
         fetch(&attrs, |attr| self.is_text(attr).into());
-        fetch(&attrs, |attr| self.wished(attr) as u32);
+        fetch(&attrs, |attr| self.written(attr).1.part());
     }
 
     /// Fetches what gives some bodies' entries their values: a wish, or a driver and its inputs.

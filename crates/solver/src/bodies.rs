@@ -12,6 +12,7 @@
 
 use fixedbitset::FixedBitSet;
 
+use crate::claim::Claim;
 use crate::graph::{Constraint, Graph, Node, PASSIVE};
 use crate::lines::{Lines, STILL};
 use crate::log::Log;
@@ -223,6 +224,13 @@ pub(crate) fn reroot(graph: &mut Graph, mut node: u32) {
 pub(crate) fn towards_root(graph: &Graph, node: u32) -> impl Iterator<Item = (u32, u32)> + '_ {
     let linked = |node| Some((node, graph.nodes[node].up)).filter(|&(_, up)| up != NONE);
     std::iter::successors(linked(node), move |&(node, up)| linked(graph.across(up, node)))
+}
+
+/// The definitions on that way which point away from the root.
+pub(crate) fn granted_towards_root(graph: &Graph, node: u32) -> impl Iterator<Item = Claim> + '_ {
+    towards_root(graph, node)
+        .filter(|&(node, up)| graph.node(up, 0) == node)
+        .map(|(_, up)| graph.definition(up))
 }
 
 impl Solver {

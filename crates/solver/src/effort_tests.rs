@@ -167,3 +167,26 @@ fn a_resize_between_two_nodes_that_thousands_follow_moves_a_slot() {
     assert!(bench.drag(width) <= 3);
     bench.solver.self_check().unwrap();
 }
+
+#[test]
+fn the_first_move_after_opening_settles_only_what_is_written() {
+    let mut bench = Bench::new();
+    let store = |bench: &mut Bench, relation, inputs: &[Attr]| {
+        let (follower, priority) = (bench.number(), bench.priority());
+        let relation = bench.solver.add_relation(relation);
+        bench.solver.store_constraint(priority, relation, 0, &[&[follower], inputs].concat());
+        follower
+    };
+    let (first, bore) = (bench.number(), bench.number());
+    let other_bore = store(&mut bench, linear(&[1, -1], 2), &[bore]);
+    (0..100).fold(first, |before, _| {
+        let height = store(&mut bench, linear(&[1, -1], 1), &[other_bore]);
+        let valve = store(&mut bench, linear(&[2, -2, 1], 1), &[before, height]);
+        store(&mut bench, linear(&[1, -1], 1), &[valve]);
+        store(&mut bench, linear(&[1, -1], 2), &[before])
+    });
+    assert!(bench.solver.activate_together(&[], |_, attr| ![bore, other_bore].contains(&attr)));
+    assert_eq!(bench.drag(first), 2);
+    bench.drag(bore);
+    bench.solver.self_check().unwrap();
+}

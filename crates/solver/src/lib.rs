@@ -30,7 +30,7 @@
 //! | layer | modules | answers |
 //! |---|---|---|
 //! | structure | `graph`, `walk`, `groups`, `parts`, `blame` | does this constraint fit, and why not? |
-//! | plan | `claim`, `tree`, `plan`, `risen`, `wide`, `turn`, `bodies`, `reshape` | which attribute does each constraint compute? |
+//! | plan | `claim`, `tree`, `plan`, `risen`, `upstream`, `wide`, `turn`, `bodies`, `reshape` | which attribute does each constraint compute? |
 //! | values | `propagate`, `roles`, `prepare`, `strain`, `evaluate`, `lines`, `typing`, `captions` | what is each attribute's value? |
 //!
 //! Under them, `pile`, `slab`, `runs`, `stamps`, `cells`, `columns` and `lists` keep all this small. `together` builds all
@@ -88,6 +88,7 @@ mod tree;
 mod tuning;
 mod turn;
 mod typing;
+mod upstream;
 mod walk;
 #[cfg(test)]
 mod walk_tests;

@@ -5,7 +5,7 @@
 //! parts at that junction disagree about who computes it, and it is followed until all agree. However many changes
 //! there were, no constraint turns twice.
 
-use crate::bodies::towards_root;
+use crate::bodies::granted_towards_root;
 use crate::risen::MOST_RISEN;
 use crate::slab::NONE;
 use crate::{Attr, Con, Priority, Rank, Solver};
@@ -198,8 +198,7 @@ impl Solver {
         let (graph, parts) = (&self.graph, &self.groups.parts);
         let body = &self.bodies.slab[graph.nodes[node].body];
         (body.driver == NONE && parts.is_settled() && parts.is_at_rest(graph, node)).then_some(())?;
-        let granted = towards_root(graph, node).filter(|&(node, up)| graph.node(up, 0) == node);
-        Some(granted.map(|(_, up)| graph.priority(up).into()).fold(graph.wish(body.entry).rank, Rank::max))
+        Some(granted_towards_root(graph, node).fold(graph.wish(body.entry), Ord::max).rank)
     }
 }
 

@@ -1,7 +1,9 @@
-//! Making the lines of large ripples before they come. Any other body gets its line when it first moves.
+//! Making slots and lines before they are needed: those of large ripples, and in a layout that is opened, those of all that follows
+//! a position. Any other body gets its own when it first moves.
 
 use crate::bodies::{Body, Role};
 use crate::propagate::Agenda;
+use crate::roles::Choice;
 use crate::slab::NONE;
 use crate::strings::of_caption;
 use crate::{Attr, Con, Solver};
@@ -12,13 +14,55 @@ const MOST_WOKEN: usize = 1 << 17;
 const SMALL_BODY: u32 = 12;
 
 impl Solver {
-    /// Prepares a solver that has just been built.
-    pub(crate) fn prepare_opened(&mut self) {
-        let agenda = &mut Agenda::unlimited();
+    /// Gives a body that has just been built the role that its first move would, while it is in the cache. Those that read it one way
+    /// are prepared later, and see its slot then. So of its ports only those that may turn are made stale.
+    #[inline]
+    pub(crate) fn prepare_small(
+        &mut self,
+        handle: u32,
+        is_position: impl Fn(u32, Attr) -> bool,
+        agenda: &mut Agenda,
+    ) {
+        let Body { entry, driver, wild, .. } = self.bodies.slab[handle];
+        let attr = self.graph.nodes[entry].attr();
+        let may_lead = !wild && !self.is_locked_node(entry) && is_position(self.owner(attr), attr);
+        let choice = if may_lead { Choice::Carry } else { self.choose(handle) };
+        if matches!(choice, Choice::Stand) {
+            return;
+        }
+        if wild {
+            return self.bodies.make_stale(driver);
+        }
+        self.list_ports(handle, &mut agenda.members, &mut agenda.ports);
+        if agenda.ports.is_empty() {
+            self.bodies.slab[handle].is_unread = true;
+            return;
+        }
+        agenda.ports.retain(|&port| port != driver);
+        match choice {
+            Choice::Ride { slot, depth } if !self.is_busy(agenda) => {
+                self.bodies.set_slot(handle, slot, Role::Rider { depth })
+            }
+            _ => {
+                self.give_slot(handle);
+                if driver != NONE {
+                    self.bodies.make_stale(driver);
+                }
+            }
+        }
+        let turning = agenda.ports.iter().filter(|&&port| self.graph.constraints[port].adjustable > 1);
+        turning.for_each(|&port| self.bodies.make_stale(port));
+    }
+
+    /// Prepares the rest of a solver that has just been built.
+    pub(crate) fn prepare_opened(&mut self, agenda: &mut Agenda) {
+        let small_slots = self.bodies.lines.slots.count();
         let divisive = self.hubs(|_, reader| self.joins_a_small_body(reader));
         self.divide_rebuilt(&divisive, agenda);
         self.prepare_rebuilt(agenda);
-        for hub in self.hubs(|hub, reader| divisive.contains(&hub) || self.gains_by_waking(reader)) {
+        for hub in
+            self.hubs(|hub, reader| divisive.contains(&hub) || self.gains_by_waking(reader, small_slots))
+        {
             self.wake(hub, agenda);
         }
         self.follow_up(true, agenda);
@@ -31,12 +75,12 @@ impl Solver {
         for handle in std::mem::take(&mut self.bodies.rebuilt) {
             self.follow_all_stale(agenda);
             let Body { size, entry, driver, role, .. } = self.bodies.slab[handle];
-            if size == 0 || role != Role::Still || self.holds_text(entry) {
+            if size == 0 || role != Role::Still {
                 continue;
             }
             if driver != NONE && self.reads_a_slot(driver, 0) {
                 self.bodies.mark_dirty(handle);
-            } else if size > 1 || self.graph.terms_at(entry).nth(1).is_some() {
+            } else if !self.holds_text(entry) && (size > 1 || self.graph.terms_at(entry).nth(1).is_some()) {
                 self.make_carrier(handle, agenda);
             }
             if std::mem::take(&mut self.bodies.slab[handle].dirty) {
@@ -99,11 +143,12 @@ impl Solver {
         }
     }
 
-    /// What moves already, and any formula, is quicker with a constant. A large group moves already, and so stays rigid.
-    fn gains_by_waking(&self, reader: u32) -> bool {
+    /// Any formula is quicker with a constant, and so is a large ripple, whose groups then stay rigid. The slots below
+    /// `small_slots` are in none.
+    fn gains_by_waking(&self, reader: u32, small_slots: u32) -> bool {
         let follower = self.graph.node(reader, 0);
         let is_linear = self.relation(self.graph.constraints[reader].relation()).coefficients().is_some();
-        let is_still = self.bodies.slab[self.graph.nodes[follower].body].role == Role::Still;
-        self.holds_text(follower) || is_linear && is_still
+        self.holds_text(follower)
+            || is_linear && self.bodies.slab[self.graph.nodes[follower].body].slot < small_slots
     }
 }

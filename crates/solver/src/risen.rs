@@ -89,24 +89,29 @@ impl Solver {
             self.graph.nodes[*node].part != PASSIVE
         });
         risen.sort_unstable_by_key(|&(body, _)| body);
-        let (mut done, mut fetched) = (0, FETCHED);
+        let (mut done, mut fetched, mut contending) = (0, FETCHED, smallvec::SmallVec::<[_; 4]>::new());
         for rivals in risen.chunk_by(|a, b| a.0 == b.0) {
             done += rivals.len();
             if let Some(coming) = risen.get(fetched..done + FETCHED).filter(|_| fetched < done) {
                 self.fetch_wishes_of(coming.iter().map(|&(_, node)| node));
+                self.fetch_wishes_of(coming.iter().map(|&(body, _)| self.bodies.slab[body].entry));
                 fetched += coming.len();
             }
             let (body, nodes) = (rivals[0].0, rivals.iter().map(|&(_, node)| node));
-            let best = nodes.clone().max_by_key(|&node| self.graph.wish(node)).expect("there is one");
-            if !self.outranks_definitions(self.graph.wish(best).rank, body) {
+            let wish = nodes.clone().map(|node| self.graph.wish(node)).max().expect("there is one");
+            let best = wish.node().expect("it is no definition");
+            if !self.outranks_definitions(wish.rank, body) {
                 nodes.for_each(|node| self.groups.parts.touch(&self.graph, node));
             } else if self.bodies.slab[body].driver != NONE
                 || !self.groups.parts.is_at_rest(&self.graph, best)
             {
-                self.groups.parts.touch(&self.graph, best);
-            } else if self.graph.wish(best) > self.graph.wish(self.bodies.slab[body].entry) {
+                contending.push(wish);
+            } else if wish > self.graph.wish(self.bodies.slab[body].entry) {
                 self.make_source(best);
             }
+        }
+        if !contending.is_empty() {
+            self.contend(&mut contending);
         }
         risen.clear();
         self.groups.parts.risen = risen;
@@ -119,7 +124,7 @@ impl Solver {
     }
 
     /// Whether a rank is known to be above every definition in a body.
-    fn outranks_definitions(&self, rank: Rank, body: u32) -> bool {
+    pub(crate) fn outranks_definitions(&self, rank: Rank, body: u32) -> bool {
         let mut newer = self.newest.listed.iter().rev().take_while(|it| it.0 >= rank.wish);
         rank.wish > self.newest.rest && newer.all(|&(_, follower)| self.graph.nodes[follower].body != body)
     }

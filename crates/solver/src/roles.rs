@@ -16,7 +16,7 @@ use crate::strings::as_caption;
 const MOST_DEPTH: u8 = 4;
 
 /// What a body's driver lets it do.
-enum Choice {
+pub(crate) enum Choice {
     Stand,
     Ride {
         slot: u32,
@@ -56,7 +56,7 @@ impl Solver {
     }
 
     #[inline]
-    fn choose(&self, handle: u32) -> Choice {
+    pub(crate) fn choose(&self, handle: u32) -> Choice {
         let (graph, &Body { driver, role, .. }) = (&self.graph, &self.bodies.slab[handle]);
         if driver == NONE {
             return if role == Role::Still { Choice::Stand } else { Choice::Carry };
@@ -102,7 +102,7 @@ impl Solver {
         agenda.walked += (agenda.members.len() + agenda.ports.len()) as u64;
         self.bodies.slab[handle].is_unread = agenda.ports.is_empty();
         agenda.ports.retain(|&port| port != before.driver);
-        let is_busy = agenda.ports.len() + agenda.members.len() > self.graph.tuning.most_ports;
+        let is_busy = self.is_busy(agenda);
         if if slot == STILL { distance != 0 && (is_busy || !agenda.ports.is_empty()) } else { is_busy } {
             let unshown = as_caption(wanted).filter(|_| self.holds_text(before.entry));
             unshown.into_iter().for_each(|caption| self.texts.captions.drop_if_unheld(caption));
@@ -135,9 +135,20 @@ impl Solver {
         can
     }
 
-    pub(crate) fn make_carrier(&mut self, handle: u32, agenda: &mut Agenda) {
+    /// Whether the body whose members and other ports are listed has too many to be without a slot of its own.
+    #[inline]
+    pub(crate) fn is_busy(&self, listed: &Agenda) -> bool {
+        listed.ports.len() + listed.members.len() > self.graph.tuning.most_ports
+    }
+
+    /// Makes a body a carrier, and leaves its ports to the caller.
+    pub(crate) fn give_slot(&mut self, handle: u32) {
         let slot = self.bodies.lines.slots.add(handle);
         self.bodies.set_slot(handle, slot, Role::Carrier);
+    }
+
+    pub(crate) fn make_carrier(&mut self, handle: u32, agenda: &mut Agenda) {
+        self.give_slot(handle);
         self.list_ports(handle, &mut agenda.members, &mut agenda.ports);
         agenda.ports.iter().for_each(|&port| self.bodies.make_stale(port));
     }

@@ -194,3 +194,29 @@ fn writes_all_over_a_small_rigid_group_walk_nothing() {
     chain.solver.solve();
     assert_eq!((places.map(|it| chain.solver.value(it)), WALKED.get()), ([11, 10, 9, 8], walked));
 }
+
+#[test]
+fn writes_all_over_a_long_group_with_no_choices_walk_nothing() {
+    for coefficients in &LINKS[..2] {
+        let mut chain = Chain::new(coefficients);
+        for round in 0..3 {
+            let walked =
+                chain.walked(|chain| (0..500).for_each(|turn| chain.write((round + turn) * 7_919 % LENGTH)));
+            assert!(walked == 0 || round == 0, "{walked} nodes");
+            chain.solver.self_check().unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_write_to_a_midpoint_walks_nothing() {
+    let mut chain = Chain { solver: Solver::default(), clock: 0, places: Vec::new(), links: Vec::new() };
+    chain.places = Vec::from_iter((0..3).map(|_| chain.add(0)));
+    let link = chain.define(&[2, -1, -1], 3, &chain.places.clone());
+    chain.solver.activate(link).unwrap();
+    chain.solver.solve();
+    for place in [0, 1, 2, 0, 2, 1] {
+        assert_eq!(chain.walked(|chain| chain.write(place)), 0);
+        chain.solver.self_check().unwrap();
+    }
+}

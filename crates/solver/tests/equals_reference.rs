@@ -343,10 +343,12 @@ impl Run {
             let relation = self.solver.add_relation(stated.relation);
             *con = self.solver.store_constraint(stated.priority, relation, stated.gap, &attrs);
         }
-        assert_eq!(self.solver.activate_together(&[]), fits);
+        let share = self.clock as u32 % 4;
+        let is_position = |owner: u32, _| owner % 3 < share;
+        assert_eq!(self.solver.activate_together(&[], is_position), fits);
         if !fits {
             let extra = self.active.remove(place);
-            assert!(self.solver.activate_together(&[extra]));
+            assert!(self.solver.activate_together(&[extra], is_position));
             assert!(self.solver.activate(extra).is_err());
             self.solver.remove_constraint(extra);
         }

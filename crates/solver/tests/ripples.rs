@@ -204,7 +204,7 @@ impl Web {
             let relation = self.solver.add_relation(stated.relation);
             *con = self.solver.store_constraint(stated.priority, relation, stated.gap, &attrs);
         }
-        assert!(self.solver.activate_together(&[]));
+        assert!(self.solver.activate_together(&[], |_, attr| self.places.contains(&attr)));
     }
 
     fn cut_the_last(&mut self) {

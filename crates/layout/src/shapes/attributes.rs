@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 
 use super::Shapes;
 use crate::apply::FETCHED_OPS;
+use crate::field::Class;
 use crate::registry::{derived, parse_identity};
 use crate::unwritten::{UNWRITTEN, unwritten_priority};
 use crate::{Field, Handle, Id, Layout, MAX_NAME_BYTES, Priority, Value};
@@ -35,6 +36,12 @@ impl Shapes {
     pub fn standard_attr(&self, shape: u32, field: &Field) -> Option<Attr> {
         let shape = &self.slab[shape];
         field.standard_index(shape.is_pipe()).map(|index| shape.first().nth(index))
+    }
+
+    /// Whether one of a shape's attributes is a coordinate of its corner or of one of its ends.
+    #[inline]
+    pub fn is_position(&self, shape: u32, attr: Attr) -> bool {
+        self.standard_attrs(shape).any(|(field, it)| it == attr && field.class() == Class::Position)
     }
 
     /// The column of a further field, if any shape has that.

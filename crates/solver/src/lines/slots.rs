@@ -75,6 +75,11 @@ impl Slots {
         self.carriers[slot]
     }
 
+    /// How many there are, free ones too.
+    pub fn count(&self) -> u32 {
+        self.carriers.slots()
+    }
+
     pub fn add(&mut self, carrier: u32) -> u32 {
         let slot = self.carriers.insert(carrier);
         self.slots.resize(self.carriers.slots() as usize, EMPTY);

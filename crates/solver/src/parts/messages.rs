@@ -243,11 +243,7 @@ impl Parts {
             (end.offered, end.walked) = (Some(offer), Some((end.claim, end.decided_by)));
         }
         if self.is_unsummed(part) {
-            let mut tree = std::mem::take(&mut self.tree);
-            self.hang(graph, part, node, &mut tree);
-            tree.weigh(graph, |_| Claim::NOTHING);
-            self.sum_up(graph, part, &tree);
-            self.tree = tree;
+            self.walk_and_sum_up(graph, part, node);
         } else if self.vertices[piece].is_rigid() {
             (self.vertices[piece].bypassed, self.vertices[piece].bypass) = ([NONE; 2], None);
         }

@@ -12,6 +12,7 @@ mod messages;
 mod summary;
 mod surgery;
 mod trail;
+mod way;
 
 use std::sync::OnceLock;
 
@@ -25,6 +26,7 @@ use crate::{Priority, Slab};
 use messages::Bypass;
 pub(crate) use messages::Link;
 pub(crate) use trail::Trail;
+pub(crate) use way::Upstream;
 
 #[derive(Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 enum Kind {

@@ -48,6 +48,15 @@ impl Parts {
         piece.is_summed = true;
     }
 
+    /// The same for one that holds `node`, and has not been weighed.
+    pub(super) fn walk_and_sum_up(&mut self, graph: &Graph, part: u32, node: u32) {
+        let mut tree = std::mem::take(&mut self.tree);
+        self.hang(graph, part, node, &mut tree);
+        tree.weigh(graph, |_| Claim::NOTHING);
+        self.sum_up(graph, part, &tree);
+        self.tree = tree;
+    }
+
     /// Keeps a part's `top` true after the wish of one of its own nodes has changed.
     #[inline]
     pub(super) fn note_wish(&mut self, graph: &Graph, piece: u32, node: u32) {

@@ -87,7 +87,7 @@ impl Solver {
         for &node in &island.nodes {
             self.graph.nodes[node].part = groups[self.graph.nodes[node].part as usize];
         }
-        self.solve_groups(&sequence);
+        self.solve_groups(&sequence, |_, _| {});
         true
     }
 }

@@ -13,6 +13,7 @@ use crate::batches::{in_batches, try_in_batches};
 use crate::bodies::is_tame;
 use crate::graph::Graph;
 use crate::parts::Parts;
+use crate::propagate::Agenda;
 use crate::slab::NONE;
 use crate::tree::{Member, Tree};
 use crate::{Attr, Con, Priority, RelationId, Solver};
@@ -72,16 +73,19 @@ impl Solver {
 
     /// Enforces all the stored constraints but `left_out`, which is sorted, if they fit together. Otherwise it
     /// enforces none, returns `false`, and may be called again with fewer.
+    ///
+    /// `is_position` is given owners with their attributes. It picks those that people move, whose first moves are then quicker.
     #[must_use]
-    pub fn activate_together(&mut self, left_out: &[Con]) -> bool {
+    pub fn activate_together(&mut self, left_out: &[Con], is_position: impl Fn(u32, Attr) -> bool) -> bool {
         let count = self.graph.constraints.len();
         let chosen = (0..count).filter(|&constraint| left_out.binary_search(&Con(constraint)).is_err());
         self.graph.nodes.shrink_to_fit();
         let Some(Fitted { parts, sequence, joins }) = self.fit(&divide::All, chosen) else { return false };
         self.groups.start_with(parts, &sequence.order);
         self.bodies.slab.reserve(self.graph.nodes.slots() as usize - joins);
-        self.solve_groups(&sequence);
-        self.prepare_opened();
+        let agenda = &mut Agenda::unlimited();
+        self.solve_groups(&sequence, |solver, body| solver.prepare_small(body, &is_position, agenda));
+        self.prepare_opened(agenda);
         true
     }
 
@@ -105,8 +109,12 @@ impl Solver {
         Some(Fitted { parts, sequence: Sequence { roots, order, trains }, joins })
     }
 
-    /// Plans and evaluates each of some new groups.
-    fn solve_groups(&mut self, Sequence { roots, order, trains }: &Sequence) {
+    /// Plans and evaluates each of some new groups. The bodies of each small train are then given to `prepare`, in order.
+    fn solve_groups(
+        &mut self,
+        Sequence { roots, order, trains }: &Sequence,
+        mut prepare: impl FnMut(&mut Self, u32),
+    ) {
         let (mut tree, mut train, mut nodes) = (Tree::default(), Vec::new(), 0);
         in_batches(order.iter().map(|&group| roots[group as usize]).zip(1..), |(root, next)| {
             if self.groups.is_alone(&self.graph, root) {
@@ -121,7 +129,7 @@ impl Solver {
                 if std::mem::take(&mut nodes) >= self.graph.tuning.large_group() {
                     self.bodies.rebuilt.append(&mut train);
                 }
-                train.clear();
+                train.drain(..).for_each(|body| prepare(self, body));
             }
         });
     }
