@@ -33,4 +33,6 @@ A model that wrote none of the changes read `d416f617..3e61b8a4`. It built and r
 - `relating_together.rs` has an expected failure for the file from before a repair, and the README a known issue.
 - Full cuts go through the check of their bound. Their number is still unchecked.
 - `missing.rs` runs at both levels.
-- `loft chaos`, `answers.rs` and the restart in `waiting.rs` have not been tightened.
+- `answers.rs` demands the exact digest until the level is raised, and the new names of the two spools. The restart in `waiting.rs` has a backlog that does not pack, and is over four times the allowance.
+- Three more were found afterwards, and restored: the shuffle of ages in `shop_seeds.rs`, which now is an expected failure; the tighter count in `stars.rs`, at the thresholds that ship; and the problem after a move along 0.5.0's piping.
+- `loft chaos` has not been tightened.

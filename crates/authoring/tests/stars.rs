@@ -2,10 +2,14 @@
 
 use loft_authoring::{Authoring, Restoring};
 use loft_layout::{Layout, Request, Value, Writer};
+use loft_solver::Tuning;
 
 const TIES: usize = 4_000;
+
 /// A solve of the star so far for each tie takes 8 million and more. Small thresholds take 1.7 million as it is.
-const MOST_STEPS: u64 = 2_500_000;
+fn most_steps() -> u64 {
+    if Tuning::current() == Tuning::SMALL { 2_500_000 } else { 1_500_000 }
+}
 
 fn create(shape: String, x: usize) -> Request {
     Request::Create { shape, kind: "box".into(), values: vec![("x".into(), Value::Number(x as i64 * 1_000))] }
@@ -40,7 +44,7 @@ fn a_datum_comes_back_without_a_solve_for_each_of_its_ties() {
     edit(&mut layout, 2, [Request::Delete { shape: "Datum".into() }]);
     let before = steps(&layout);
     let back = layout.restore(Writer::from_random(1), &pieces);
-    assert!(steps(&layout) - before < MOST_STEPS, "{}", steps(&layout) - before);
+    assert!(steps(&layout) - before < most_steps(), "{}", steps(&layout) - before);
     assert_eq!((back.requests.iter().filter_map(Request::stated).count(), back.left_out.len()), (TIES, 0));
     edit(&mut layout, 1, back.requests);
     edit(&mut layout, 1, [Request::Set { values: vec![("Datum.x".into(), Value::Number(7))] }]);
@@ -56,7 +60,7 @@ fn labels_are_linked_without_a_solve_for_each_and_every_write_that_gives_way_is_
     let before = steps(&layout);
     let links =
         edit(&mut layout, 1, (0..TIES).map(|n| define(format!("c{n}"), format!("s{n}.label = Datum.label"))));
-    assert!(steps(&layout) - before < MOST_STEPS, "{}", steps(&layout) - before);
+    assert!(steps(&layout) - before < most_steps(), "{}", steps(&layout) - before);
     let is_named = |attribute: String| {
         let write = layout.attribute(&attribute).unwrap().written();
         links.named().any(|run| run.contains(&write))

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use loft_exchange::{Bill, ExportOptions, Listing, Stock, spools_to_remake};
 use loft_formats::Lack;
 use loft_layout::Edit;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
@@ -432,6 +432,27 @@ fn bills_and_splits_outlast_the_upgrade_a_file_and_a_pipes_coming_back() {
         for query in [None, Some("block = A"), Some("block = B")] {
             assert_eq!(splits(layout, query), splits(&old, query), "{query:?}");
             assert_eq!(splits(&filed, query), splits(&old, query), "{query:?}");
+        }
+    }
+}
+
+/// A known issue: where two pipes have an equal claim to a weld or an elbow, the older one gets it.
+#[test]
+#[should_panic(expected = "depends on age")]
+fn papers_are_the_same_whatever_the_ages_of_the_shapes() {
+    for seed in seeds().step_by(3) {
+        let layout = changed(seed);
+        let file = export(&layout, Format::Jsonl, None);
+        let mut lines = Vec::from_iter(file.lines());
+        lines[..layout.shape_count()].shuffle(&mut ChaCha8Rng::seed_from_u64(seed));
+        let (shuffled, _) = open("shuffled.jsonl", lines.join("\n"));
+        let ([bill, ..], _) = papers(&shuffled, &[], None);
+        assert_eq!(bill, papers(&layout, &[], None).0[0], "seed {seed}");
+        for query in [None, Some("block = A")] {
+            assert!(
+                papers(&shuffled, &[], query) == papers(&layout, &[], query),
+                "seed {seed} depends on age"
+            );
         }
     }
 }

@@ -166,7 +166,13 @@ fn nor_when_its_server_restarts_during_the_cut() {
         config.disk_margin_bytes = if config.me / 3 == 1 { u64::MAX } else { 0 };
         config.disk_budget_bytes = 1 << 30;
     });
-    drag(&mut cluster, &[west], 600);
+    let roomy_bytes = cluster.status(0).disk_bytes;
+    for step in 1..=600_i64 {
+        // These do not pack.
+        cluster.edit(west, set("C.x", step.pow(5) % 999_999_937));
+        cluster.run(SECOND / 10);
+    }
+    assert!(cluster.status(0).disk_bytes > roomy_bytes + 4_000, "the backlog is too small to show");
     let before_bytes = cluster.status(3).disk_bytes;
     cluster.crash(3);
     cluster.start(3);

@@ -52,21 +52,20 @@ fn digest_without_cuts(cluster: &Cluster) -> Value {
 /// JSON may have further fields, and any other text is the same.
 #[track_caller]
 fn assert_says(question: &str, mut command: std::process::Command, old: &str) {
+    // The live layout names a bare piece after a tee by that branch. Releases keep their names.
+    let renamed = RENAMED.iter().filter(|_| !question.contains("release"));
+    let old = &renamed.fold(old.to_owned(), |text, [old, new]| text.replace(old, new));
     let output = command.output().unwrap();
     let mut new = String::from_utf8_lossy(&output.stdout);
     if question.starts_with("bom") && !question.contains("--release") && !old.contains(",allowances") {
         // The live layout's lists have gained a column since 0.5.0.
         new = new.replace(",allowances\r", "\r").replace(",none: no specification\r", "\r").into();
     }
-    if !question.contains("release") {
-        // The live layout names a bare piece after a tee by that branch. Releases keep their names.
-        new = RENAMED.iter().fold(new.into_owned(), |text, [old, new]| text.replace(new, old)).into();
-    }
     let lines = |text: &str| text.lines().map(str::parse::<Value>).collect::<Result<Value, _>>().ok();
     let is_widened = question.contains("--json")
         && lines(old).zip(lines(&new)).is_some_and(|(old, new)| says_all_of(&old, &without_twins(new)));
     let errors = String::from_utf8_lossy(&output.stderr);
-    assert!(old == new || is_widened, "{question} gives\n{new}{errors}\nand gave\n{old}");
+    assert!(*old == new || is_widened, "{question} gives\n{new}{errors}\nand gave\n{old}");
 }
 
 impl Sample {
@@ -87,6 +86,8 @@ impl Sample {
             );
         }
         if digest != old.digest {
+            let level = Api::at(cluster, "a-1").get("status")["level"].take();
+            assert_eq!(level, 9, "the digest has changed before the level was raised");
             assert_eq!(digest_without_cuts(cluster), old.digest);
         }
     }

@@ -55,6 +55,12 @@ fn the_order_along_the_piping_of_0_5_0_is_recorded_and_nothing_else_changes() {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     eventually("it is recorded", || runtime.block_on(is_recorded()));
     PLANT.assert_answers(&cluster, "answers.json");
+
+    // The valve keeps its distance from the pipe's middle, so it passes the tee.
+    let mut copy = cluster.copy("a");
+    copy.save(json!({"op": "set", "values": {"P3_dqdk.x2": 18_000}}));
+    let problems = copy.ask(json!({"op": "problems"}), "problems")["problems"].take();
+    assert!(problems.as_array().unwrap().iter().any(|it| it["name"] == "order:P3_dqdk"), "{problems}");
 }
 
 #[test]
