@@ -2029,7 +2029,7 @@ components:
             freezes: { type: array, items: { type: object }, description: "Each has a freeze's name as `freeze`, `thaw` or `mend`." }
             joint: { const: true, description: "It counts a move that it made together with other offline changes that arrived with it, which were too many to tell apart." }
             provisional: { const: true, description: "It is not settled. Edits that this server lacks, and verdicts, may change what it did." }
-            before: { type: object, description: The values of `shape` that it changed. }
+            before: { type: object, description: "The values of `shape` that it changed. One that is absent on a side is left out there." }
             after: { type: object }
             cursor: { type: string, description: "In a page of `changes`, the place after it." }
 
@@ -2100,6 +2100,7 @@ components:
                 description: The attributes that it wrote only to turn constraints back the way that they flowed.
               kind: { type: string }
               values: { type: object, additionalProperties: { type: [number, string, "null"] } }
+              emptied: { type: array, items: { type: string }, description: "The attributes that it took away, which `values` leaves out." }
               edits: { type: integer, description: How many frames of a drag it stands for. }
               from_us: { type: integer, description: The `time_us` of a drag's first frame. }
               overridden:

@@ -180,6 +180,8 @@ impl Effect {
             Vec::from_iter(self.freezes.iter().map(|(deed, _, it)| (*deed, it.sign.name.clone())));
         // A thaw also ends the parts that have mended its freeze.
         freezes.dedup();
+        let mut names = BTreeSet::new();
+        let attributes = self.written.iter().map(Field::name).filter(|&it| names.insert(it));
         Summary {
             moved: self.altered().filter(|shifts| shifts.iter().any(Shift::is_movement)).count(),
             altered: self.altered().count(),
@@ -188,7 +190,7 @@ impl Effect {
             defined: self.defined.len() + self.imports.iter().map(|it| it.ties).sum::<usize>(),
             removed: self.removed.len(),
             subjects: subjects.take(MOST_SUBJECTS).map(|(_, name)| name.clone()).collect(),
-            attributes: self.written.iter().take(2 * MOST_SUBJECTS).map(|it| it.name().into()).collect(),
+            attributes: attributes.take(2 * MOST_SUBJECTS).map(Into::into).collect(),
             freezes,
             is_provisional: self.is_provisional,
             is_joint: self.is_joint,

@@ -30,7 +30,8 @@ pub(crate) fn measure(layout: &mut Layout, row: &Replaced, mut reach: Vec<Attr>)
     reach.extend(further_attrs(layout, &retied));
     let (mut values, ids) = (values(layout, row, reach), namesakes(layout, row, &created));
     let set = Vec::from_iter(row.writes.iter().map(|(shape, field, _)| value_of(layout, *shape, field)));
-    let contested = contested(layout, &values);
+    let mut contested = contested(layout, &values);
+    contested.sort_unstable();
     row.rewind(layout);
     layout.solve();
 
@@ -43,7 +44,17 @@ pub(crate) fn measure(layout: &mut Layout, row: &Replaced, mut reach: Vec<Attr>)
     let (removed, untied) = ties_among(layout, &ended);
     tied.extend(untied);
     add_absent(&mut values, layout, further_attrs(layout, &retied));
-    let shifts = Vec::from_iter(values.into_iter().filter_map(|it| shift(layout, it)));
+    // One that has lost its name to the other type comes and goes with the equations that read it. The name keeps its value.
+    let is_nameless = |Shift { shape, field, before, after, .. }: &Shift| match (before, after) {
+        (Value::Absent, _) => {
+            let found = contested.binary_search_by_key(&(*shape, field), |it| (it.0, &it.1));
+            found.is_ok_and(|at| is_derived(&contested[at].2, field))
+        }
+        (_, Value::Absent) => is_derived(&name_shown(layout, *shape, field), field),
+        _ => false,
+    };
+    let shifts = values.into_iter().filter_map(|it| shift(layout, it));
+    let shifts = Vec::from_iter(shifts.filter(|it| !is_nameless(it)));
     let renamed = ids.into_iter().filter_map(|(shape, after)| Some([name_of(layout, shape)?, after]));
     let swapped =
         contested.into_iter().filter(|(shape, field, after)| name_shown(layout, *shape, field) != *after);
@@ -141,6 +152,10 @@ fn contested(layout: &Layout, values: &[(Id, Field, Value)]) -> Vec<(Id, Field, 
 
 fn name_shown(layout: &Layout, shape: Id, field: &Field) -> Option<String> {
     layout.raw().attr_of(shape, field).map(|attr| layout.raw().attribute_view(attr).field_name().into())
+}
+
+fn is_derived(name: &Option<String>, field: &Field) -> bool {
+    name.as_ref().is_some_and(|it| it != field.name())
 }
 
 pub(crate) fn places(row: &Replaced) -> impl Iterator<Item = (Id, Field)> {

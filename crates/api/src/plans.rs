@@ -6,7 +6,7 @@ use axum::extract::State;
 use loft_access::Role;
 use loft_difference::{Deed, Did, Difference, Plan, Question};
 use loft_formats::ObjectWriter;
-use loft_layout::{Layout, Request, Value};
+use loft_layout::{Layout, Request};
 
 use crate::call::{Answer, Call};
 use crate::consent::{Consent, Weighed};
@@ -126,8 +126,8 @@ pub(crate) fn describe(answer: ObjectWriter, plan: &Plan, weighed: &Weighed, lim
 
 fn deed(Deed { shape, handle, did, values }: &Deed) -> String {
     let side = |side: usize| {
-        let shown = values.iter().filter(|(_, both)| both[side] != Value::Absent);
-        shown
+        values
+            .iter()
             .fold(ObjectWriter::default(), |all, (field, both)| all.value(field.name(), &both[side]))
             .finish()
     };

@@ -6,8 +6,9 @@ use loft_authoring::{Refitter, adjust_alike};
 use loft_layout::{ConstraintView, Field, Id, Layout, Piece, Request, ShapeView, Value};
 use loft_query::Query;
 
+use crate::names::{is_outranked, named_value};
 use crate::part::Part;
-use crate::{Aim, Difference, attribute_of, value_of};
+use crate::{Aim, Difference, attribute_of};
 
 impl Difference {
     /// What would make one state into another. With a query, that is only for the shapes that match in either, and their ties.
@@ -102,8 +103,8 @@ pub(crate) fn values(shape: ShapeView<'_>) -> impl Iterator<Item = (&Field, Valu
 fn aims(old: ShapeView, new: ShapeView, counts: impl Fn(&Value, &Value) -> bool) -> Vec<Aim> {
     let fields = BTreeSet::from_iter(old.attributes().chain(new.attributes()).map(|it| it.field()));
     let aim = |field| {
-        let (from, to) = (value_of(old, field), value_of(new, field));
-        counts(&from, &to).then(|| Aim {
+        let (from, to) = (named_value(old, field), named_value(new, field));
+        (counts(&from, &to) && !(is_outranked(old, field) && is_outranked(new, field))).then(|| Aim {
             shape: (old.name().into(), old.handle()),
             field: field.clone(),
             from,

@@ -6,6 +6,7 @@ use loft_layout::{Field, Id, Layout, Piece, Priority, ShapeView};
 use rustc_hash::FxHashMap;
 
 use crate::between::values;
+use crate::names::{is_outranked, named_value};
 use crate::{Deed, Did, attribute_of, pieces_of, ties_on, value_of};
 
 /// One thing that a plan would do. A shape is as it is now, unless it would come.
@@ -61,7 +62,11 @@ fn alteration(old: ShapeView, new: ShapeView) -> Option<Deed> {
         return None;
     }
     let fields = BTreeSet::from_iter(old.attributes().chain(new.attributes()).map(|it| it.field()));
-    let values = fields.into_iter().map(|field| (field.clone(), [old, new].map(|it| value_of(it, field))));
+    let both = |field: &Field| match [old, new].map(|it| is_outranked(it, field)) {
+        [true, true] => [old, new].map(|it| value_of(it, field)),
+        _ => [old, new].map(|it| named_value(it, field)),
+    };
+    let values = fields.into_iter().map(|field| (field.clone(), both(field)));
     let values = Vec::from_iter(values.filter(|(_, [was, is])| was != is));
     (!values.is_empty()).then(|| Deed {
         shape: old.name().into(),

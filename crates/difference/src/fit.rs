@@ -34,6 +34,7 @@ impl Difference {
     }
 
     pub(crate) fn fit_with_result(mut self, now: &Layout, mut setting: Setting) -> (Plan, Layout) {
+        self.spare_other_types(now, &mut setting.kept);
         loop {
             let (plan, after) = self.attempt(now, &setting);
             let (spoilers, count) = (spoilers(now, &after, &setting.kept), self.tie.len());

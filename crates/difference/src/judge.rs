@@ -142,13 +142,23 @@ impl Hearing<'_> {
                     || attribute_of(shape, field)
                         .is_some_and(|it| holds.on(it.attr()) != Hold::Free && keeps_its_formula(it, after));
                 if !is_meant {
-                    let rest = format!("would be pulled along, from {} to {}", in_words(was), in_words(is));
-                    ask(Doubt::Missed, shape, field, rest);
+                    let [was, is] = [shape, result].map(|it| in_words(&value_by_name(it, field)));
+                    if clashes.insert((field.name(), is.clone())) {
+                        ask(
+                            Doubt::Missed,
+                            shape,
+                            field,
+                            format!("would be pulled along, from {was} to {is}"),
+                        );
+                    }
                 }
             }
         }
+        let mut names = FxHashSet::default();
         for Kept { shape, field, why } in base.kept {
-            if let Some(shape) = now.shape_by(*shape).filter(|it| kept.contains_key(&(it.id(), field))) {
+            if let Some(shape) = now.shape_by(*shape).filter(|it| kept.contains_key(&(it.id(), field)))
+                && names.insert((shape.id(), field.name()))
+            {
                 ask(Doubt::Changed, shape, field, format!("{why}, and is left out"));
             }
         }

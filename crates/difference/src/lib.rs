@@ -9,6 +9,7 @@ mod change;
 mod fit;
 mod judge;
 mod meet;
+mod names;
 mod part;
 mod plan;
 mod restore;
@@ -24,6 +25,7 @@ pub use change::Change;
 pub use fit::Setting;
 pub use fit::frozen_with;
 pub use judge::{Base, Kept, judge};
+pub use names::value_by_name;
 pub use plan::{Deed, Did, Doubt, Plan, Question, in_words, tie_in_words};
 pub use restore::Choice;
 pub use trial::Trial;
@@ -82,14 +84,6 @@ pub fn attribute_of<'a>(shape: ShapeView<'a>, field: &Field) -> Option<Attribute
 pub fn value_of(shape: ShapeView, field: &Field) -> Value {
     let shows = |it: &AttributeView| !field.is_hidden() && !shape.layout().raw().is_absent(it.attr());
     attribute_of(shape, field).filter(shows).map_or(Value::Absent, |it| it.value())
-}
-
-/// What its name shows, which may be of the other type.
-pub fn value_by_name(shape: ShapeView, field: &Field) -> Value {
-    match (value_of(shape, field), field.rival()) {
-        (Value::Absent, Some(rival)) => value_of(shape, &rival),
-        (value, _) => value,
-    }
 }
 
 /// Whether it has a value. One that has been taken away is empty while a constraint or a check names it.

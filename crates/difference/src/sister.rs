@@ -7,9 +7,10 @@ use loft_layout::{Field, Handle, Id, Layout, Piece, Request, ShapeView, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::carried::{Carried, Print};
+use crate::names::by_names;
 use crate::{
     Change, Difference, Doubt, Kept, Plan, Question, Setting, attribute_of, find_same, in_words,
-    tie_in_words, value_of,
+    tie_in_words, value_by_name, value_of,
 };
 
 fn otherwise(own: &Value, released: &Value) -> Option<String> {
@@ -41,20 +42,23 @@ impl Difference {
             .iter()
             .filter(|it| it.to == Value::Absent && it.value_in(sister).as_ref() == Some(&it.from));
         let erased = FxHashSet::from_iter(erased.map(|it| (it.shape.1.origin, it.field.clone())));
+        let names = by_names(&self.aims);
         self.aims.retain(|aim| {
             let (name, handle) = &aim.shape;
             let Some(shape) = sister.shape_by(*handle) else {
                 absent.extend((!whole.contains(handle)).then(|| name.clone()));
                 return true;
             };
+            let named = names.get(&(handle.origin, aim.field.name().into()));
+            let [from, to] = named.map_or([&aim.from, &aim.to], |it| it.each_ref());
             if going.contains(&shape.id()) {
-                released.insert((shape.id(), aim.field.clone()), aim.from.clone());
+                released.insert((shape.id(), aim.field.name().to_owned()), from.clone());
                 return false;
             }
-            let own = value_of(shape, &aim.field);
-            let why = otherwise(&own, &aim.from)
+            let own = value_by_name(shape, &aim.field);
+            let why = otherwise(&own, from)
                 .or_else(|| spelt_otherwise(shape, &aim.field, &erased).filter(|_| own == Value::Absent));
-            let Some(why) = why.filter(|_| own != aim.to) else { return true };
+            let Some(why) = why.filter(|_| own != *to) else { return true };
             kept.push(Kept { shape: shape.handle(), field: aim.field.clone(), why });
             false
         });
@@ -78,8 +82,8 @@ impl Difference {
         };
         let work_since = &|change: &Change| match *change {
             Change::Value(shape, field) if going.contains(&shape.id()) => {
-                let was = released.get(&(shape.id(), field.clone())).unwrap_or(&Value::Absent);
-                otherwise(&value_of(shape, field), was)
+                let was = released.get(&(shape.id(), field.name().into())).unwrap_or(&Value::Absent);
+                otherwise(&value_by_name(shape, field), was)
             }
             Change::Untying(tie, _) if !known.contains(&tie) => Some("is only here".into()),
             _ => {

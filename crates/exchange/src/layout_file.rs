@@ -70,8 +70,11 @@ pub(crate) fn read(input: impl BufRead) -> Result<(Requests, Tally), FormatError
         shapes = shapes.iter().map(complete).collect();
     }
     let mut all = Requests::from_iter(footnotes.meanings.leaving_off()?.into_iter().map(|it| (it, None)));
-    all.append(shapes);
-    all.append(ties);
+    let emptyings = shapes.iter().take_while(|_| !footnotes.unset.is_empty());
+    let emptyings =
+        emptyings.filter_map(|(shape, line)| Some((footnotes.unset.emptying(&shape, None)?, line)));
+    let emptyings = emptyings.collect();
+    [shapes, ties, emptyings].into_iter().for_each(|it| all.append(it));
     (tally.lacks, tally.meanings) = (footnotes.lacks, footnotes.meanings);
     Ok((all, tally))
 }

@@ -70,6 +70,8 @@ impl Plan {
                 layout.constraint(&constraint).is_some_and(|it| it.eq() == eq)
             }
             Request::Check { check, rule } => layout.check(&check).is_some_and(|it| it.rule() == rule),
+            // Only a list writes anything but emptyings.
+            Request::Set { .. } => !self.is_list,
             _ => matches!(request, Request::LeaveOff(_)),
         })
     }

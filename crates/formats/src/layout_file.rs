@@ -13,6 +13,7 @@ use loft_layout::{
 use crate::edit::{read_check, read_constraint, read_shape};
 use crate::lack::{LACKS, Lack};
 use crate::meanings::{DIVIDER, Meanings, take_counted};
+use crate::unset::{UNSET, Unset, unset_lines};
 use crate::{FormatError, Lines, Object, ObjectWriter};
 
 const OUT_OF_RANGE: &str = "out_of_range";
@@ -28,6 +29,8 @@ pub struct LayoutFile {
     pub lines: Vec<usize>,
     /// How many of the edits create shapes.
     pub shapes: usize,
+    /// What it says has no value. The last edits take that from its own shapes.
+    pub unset: Unset,
 }
 
 /// Reads a whole layout file, or names its first bad line.
@@ -45,8 +48,11 @@ pub fn read_layout(input: impl BufRead) -> Result<LayoutFile, FormatError> {
     shapes.shapes = shapes.edits.len();
     shapes.edits.extend(numbers.meanings.leaving_off()?);
     shapes.lines.resize(shapes.edits.len(), 1);
+    constraints.edits.extend(shapes.edits.iter().filter_map(|it| numbers.unset.emptying(it, None)));
+    constraints.lines.resize(constraints.edits.len(), 1);
     shapes.edits.append(&mut constraints.edits);
     shapes.lines.append(&mut constraints.lines);
+    shapes.unset = numbers.unset;
     Ok(shapes)
 }
 
@@ -55,6 +61,8 @@ pub fn read_layout(input: impl BufRead) -> Result<LayoutFile, FormatError> {
 pub struct Footnotes {
     /// The numbers that its `null`s stand for, by attribute.
     numbers: BTreeMap<String, i64>,
+    /// The attributes that have no value.
+    pub unset: Unset,
     /// The fittings that it lacks.
     pub lacks: Vec<Lack>,
     /// What counted in the layout that it came from.
@@ -78,6 +86,7 @@ impl Footnotes {
                 self.numbers.extend([read_out_of_range(object)?]);
                 Ok(None)
             }
+            object if object.has(UNSET) => self.unset.read(object).map(|()| None),
             object if object.has(LACKS) => {
                 self.lacks.push(Lack::read(object)?);
                 Ok(None)
@@ -90,6 +99,7 @@ impl Footnotes {
     /// Takes those of later lines.
     pub fn append(&mut self, later: Self) {
         self.numbers.extend(later.numbers);
+        self.unset.append(later.unset);
         self.lacks.extend(later.lacks);
         self.meanings.add(later.meanings);
     }
@@ -121,7 +131,7 @@ fn read_out_of_range(mut object: Object) -> Result<(String, i64), FormatError> {
 }
 
 /// Writes every shape with its solved values, then every active constraint, then every check, and last the
-/// [numbers that are out of range](out_of_range_lines). Give it a buffered writer.
+/// [numbers that are out of range](out_of_range_lines) and [what has no value](unset_lines). Give it a buffered writer.
 pub fn write_layout(layout: &Layout, output: impl Write) -> io::Result<()> {
     write_part(layout, |_| true, true, output)
 }
@@ -145,8 +155,15 @@ pub fn write_part(
     }
     let (constraints, mut unsound) = (Vec::from_iter(layout.constraints()), Vec::new());
     let crew = Crew::for_items(shapes.len() + constraints.len());
-    let lines = |shapes: &[ShapeView]| joined(shapes.iter().copied().map(shape_line));
-    crew.try_in_order(shapes.chunks(JOB_LINES), lines, |text| output.write_all(text.as_bytes()))?;
+    let lines = |shapes: &[ShapeView]| {
+        let shapes = shapes.iter().copied();
+        (joined(shapes.clone().filter(|_| has_numbers).flat_map(unset_lines)), joined(shapes.map(shape_line)))
+    };
+    let mut unset = String::new();
+    crew.try_in_order(shapes.chunks(JOB_LINES), lines, |(more, text)| {
+        unset += &more;
+        output.write_all(text.as_bytes())
+    })?;
     let lines = |job| {
         let held = <[ConstraintView]>::iter(job).copied().filter(|it| it.shapes().all(&holds));
         let unsound =
@@ -159,6 +176,7 @@ pub fn write_part(
     })?;
     let checks = layout.checks().filter(|it| it.shapes().all(&holds)).map(check_line);
     checks.chain(out_of_range_lines(unsound.into_iter())).try_for_each(|line| writeln!(output, "{line}"))?;
+    output.write_all(unset.as_bytes())?;
     output.flush()
 }
 

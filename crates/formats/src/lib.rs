@@ -20,6 +20,7 @@ mod meanings;
 mod object;
 mod problem;
 mod specs;
+mod unset;
 mod writer;
 
 pub use edit::{MAX_BATCH_DEPTH, edit_json, parse_edit, pass_over_envelope, read_edit, read_sign};
@@ -34,6 +35,7 @@ pub use meanings::{Meanings, left_off_line, take_counted};
 pub use object::Object;
 pub use problem::{problem_json, with_problems};
 pub use specs::specs_json;
+pub use unset::{Unset, is_unset, unset_lines};
 pub use writer::{ObjectWriter, hex};
 
 /// What is wrong with some input, and where.

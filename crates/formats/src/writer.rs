@@ -46,7 +46,8 @@ impl ObjectWriter {
         match value {
             Value::Number(number) => self.raw(name, &format_mm(*number)),
             Value::Text(text) => self.field(name, text),
-            Value::Error | Value::Absent => self.raw(name, "null"),
+            Value::Error => self.raw(name, "null"),
+            Value::Absent => self,
         }
     }
 

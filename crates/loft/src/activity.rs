@@ -7,7 +7,7 @@ use loft_activity::ChangeId;
 use serde_json::Value;
 
 use crate::history::parse_date_us;
-use crate::remote::{Target, advising, each, text};
+use crate::remote::{Target, advising, each, shifts, text};
 use crate::terminal::{exit_status, print, printable, table, to_the_second};
 
 /// The longest that a server allows.
@@ -87,11 +87,6 @@ fn when(time: &Value) -> String {
 
 fn what(change: &Value) -> String {
     text(&change["what"]) + if change["provisional"] == true { " (provisional)" } else { "" }
-}
-
-fn shifts(object: &Value) -> String {
-    let shift = |(name, before): (&String, &Value)| format!("{name} {before} -> {}", object["after"][name]);
-    Vec::from_iter(object["before"].as_object().into_iter().flatten().map(shift)).join(", ")
 }
 
 fn describe_list(list: &Value, is_synced: bool) -> String {

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use anyhow::{Result, anyhow};
 use serde_json::Value;
 
-use crate::remote::{Target, advising, each, text};
+use crate::remote::{Target, advising, each, spelt, text};
 use crate::terminal::{exit_status, print, printable, table, to_the_second};
 
 /// List who changed a shape and when, the newest first, with the edits that were overridden
@@ -124,7 +124,9 @@ fn deed(change: &Value) -> String {
         .into_iter()
         .flatten()
         .filter(|(_, value)| *value != "" || change["did"] == "set");
-    let values = values.map(|(name, value)| format!("{name} = {value}")).collect::<Vec<_>>().join(", ");
+    let values = values.map(|(name, value)| (&**name, Some(value)));
+    let values = values.chain(each(&change["emptied"]).iter().filter_map(|it| Some((it.as_str()?, None))));
+    let values = Vec::from_iter(values.map(|(name, value)| format!("{name} = {}", spelt(value)))).join(", ");
     let constraint = change["constraint"].as_str().unwrap_or("a constraint");
     match change["did"].as_str().unwrap_or_default() {
         "create" if change["returns"] == true => format!("brought it back: {values}"),

@@ -8,7 +8,7 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
-use crate::remote::{Remote, Target, advising, each, text};
+use crate::remote::{Remote, Target, advising, each, spelt, text};
 use crate::terminal::{exit_status, print, printable, table};
 
 /// So many keys fit in one request.
@@ -142,7 +142,8 @@ fn describe(entry: &Value) -> [String; 3] {
         }
         _ => {
             let values = entry["lost"].as_object().into_iter().flatten();
-            let lost = values.map(|(name, value)| format!("{name} = {value}"));
+            let lost = values
+                .map(|(name, value)| format!("{name} = {}", spelt(Some(value).filter(|it| !it.is_null()))));
             let lost = Vec::from_iter(lost.chain(each(&entry["constraints"]).iter().map(text))).join(", ");
             if entry["deleted"] == true {
                 format!("{lost} ({} was deleted)", text(&entry["shape"]))

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 
 use crate::activity::TIMEOUT_MS;
 use crate::release::parse_name;
-use crate::remote::{Target, each, text};
+use crate::remote::{Target, each, shifts, text};
 use crate::terminal::{print, printable, table};
 
 /// How many shapes and questions are printed as text.
@@ -184,9 +184,5 @@ pub fn describe(plan: &Value, is_saved: bool) -> String {
 }
 
 fn deed(deed: &Value) -> [String; 2] {
-    let (before, after) = (&deed["before"], &deed["after"]);
-    let names = [before, after].into_iter().filter_map(Value::as_object).flat_map(|it| it.keys());
-    let shifts = std::collections::BTreeSet::from_iter(names).into_iter();
-    let shifts = Vec::from_iter(shifts.map(|name| format!("{name} {} -> {}", before[name], after[name])));
-    [text(&deed["shape"]), if deed["did"] == "alter" { shifts.join(", ") } else { text(&deed["did"]) + "d" }]
+    [text(&deed["shape"]), if deed["did"] == "alter" { shifts(deed) } else { text(&deed["did"]) + "d" }]
 }

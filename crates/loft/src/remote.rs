@@ -182,6 +182,20 @@ pub fn text(value: &Value) -> String {
     value.as_str().unwrap_or_default().into()
 }
 
+/// An attribute's value in an answer, which leaves out one that is absent. `null` is an error.
+pub fn spelt(value: Option<&Value>) -> String {
+    value.map_or("none".into(), Value::to_string)
+}
+
+/// How the attributes in the `before` and `after` of a part of an answer change.
+pub fn shifts(object: &Value) -> String {
+    let [before, after] = ["before", "after"].map(|side| &object[side]);
+    let (mut seen, names) = (std::collections::BTreeSet::new(), [before, after].map(Value::as_object));
+    let names = names.into_iter().flatten().flat_map(|it| it.keys()).filter(|&it| seen.insert(it));
+    let shift = |name| format!("{name} {} -> {}", spelt(before.get(name)), spelt(after.get(name)));
+    Vec::from_iter(names.map(shift)).join(", ")
+}
+
 pub fn each(list: &Value) -> &[Value] {
     list.as_array().map_or(&[], Vec::as_slice)
 }

@@ -156,12 +156,17 @@ impl Report {
         let object = match &self.matter {
             Matter::Lost { shape, deleted, frozen, ties, .. } => {
                 let lost = self.matter.attributes();
+                // No edit writes an error, so here `null` can stand for an emptying.
+                let add = |all: ObjectWriter, (name, value): &(String, Value)| match value {
+                    Value::Absent => all.raw(name, "null"),
+                    _ => all.value(name, value),
+                };
                 object
                     .field("attrs", &Vec::from_iter(lost.iter().map(|(name, _)| name)))
                     .field("shape", shape)
                     .field("deleted", deleted)
                     .optional("frozen", frozen.then_some(true))
-                    .raw("lost", &ObjectWriter::default().values(&lost).finish())
+                    .raw("lost", &lost.iter().fold(ObjectWriter::default(), add).finish())
                     .field("constraints", ties)
                     .field("writer", &self.colleague.map(|writer| format!("{:x}", writer.get())))
                     .field("sure", &self.sure)

@@ -61,6 +61,8 @@ export type Change = Stamp & { other_shape?: true; role?: "undo" | "redo" | "can
     | {
         did: "set";
         values: Record<string, Value>;
+        /** The attributes that it took away. */
+        emptied?: string[];
         overridden: (Stamp & { attribute: string; through?: string; may_be_seen?: true })[];
       }
     | { did: "define"; constraint: string; rejected?: string }

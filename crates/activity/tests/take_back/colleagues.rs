@@ -298,3 +298,23 @@ fn piping_keeps_its_first_rank_and_gets_back_any_other() {
         assert_eq!(yard.number("Q.start_rank"), Some(7));
     }
 }
+
+#[test]
+fn a_take_back_writes_no_number_over_a_later_text() {
+    let text = Some(Value::Text("316L".into()));
+    let mut yard = Yard::with_pipes();
+    yard.set(1, r#""P.m":316"#);
+    let emptying = yard.set(1, r#""P.m":{"absent":true}"#);
+    yard.set(3, r#""P.m":"316L""#);
+    let plan = yard.plan(emptying);
+    assert_eq!((plan.requests.len(), plan.questions.len()), (0, 1), "{plan:?}");
+
+    yard.set(1, r#""P.m":316"#);
+    yard.define(1, "Q.x1 := P.m + 100");
+    yard.set(3, r#""P.m":"316L""#);
+    let deletion = yard.delete(1, "Q");
+    let plan = yard.plan(deletion);
+    assert!(plan.questions.iter().all(|it| !it.message.starts_with("P.m")), "{plan:?}");
+    yard.carry_out(&plan);
+    assert_eq!(yard.live.get("P.m"), text);
+}

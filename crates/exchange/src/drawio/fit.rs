@@ -162,7 +162,12 @@ fn requests(
         }
         edit
     };
-    if let Some(mut carried) = page.constraints.map(|lines| carried(&lines, &renamed)) {
+    let file = page.constraints.map(|lines| read_layout(lines.as_bytes()).ok().filter(|it| it.shapes == 0));
+    let old_ids = FxHashMap::from_iter(renamed.iter().map(|(old, new)| (new, &**old)));
+    let ids = names.iter().map(|it| old_ids.get(it).copied()).chain(std::iter::repeat(None));
+    let emptying = |(shape, id)| file.as_ref()?.as_ref()?.unset.emptying(shape, id);
+    let emptyings = Vec::from_iter(edits.iter().zip(ids).filter_map(emptying));
+    if let Some(mut carried) = file.map(|file| carried(file?.edits, &renamed)) {
         let is_check = |edit: &mut Request| matches!(edit, Request::Check { .. });
         checks = carried.iter_mut().flat_map(|all| all.extract_if(.., is_check)).collect();
         keep_sound(&mut checks, &edits, report);
@@ -185,14 +190,14 @@ fn requests(
             for pipe in disconnected(&page.connections, &names, &tried) {
                 report.note("pipes that were disconnected in draw.io, and stay tied", &names[pipe]);
             }
-            edits.append(&mut checks);
+            edits.extend(checks.into_iter().chain(emptyings));
             return edits;
         }
         report.note("Loft's constraints no longer hold, so new ones were made from the drawing", &page.name);
         edits.truncate(shapes);
     }
     edits.extend(page.ties.iter().map(|tie| named(define(tie, &names))));
-    edits.append(&mut checks);
+    edits.extend(checks.into_iter().chain(emptyings));
     edits
 }
 
@@ -338,8 +343,7 @@ fn define(tie: &Tie, names: &[String]) -> Request {
 }
 
 /// The constraints and checks that a page of Loft's own carries, unless they are damaged.
-fn carried(lines: &str, renamed: &FxHashMap<String, String>) -> Option<Vec<Request>> {
-    let mut edits = read_layout(lines.as_bytes()).ok().filter(|file| file.shapes == 0)?.edits;
+fn carried(mut edits: Vec<Request>, renamed: &FxHashMap<String, String>) -> Option<Vec<Request>> {
     for edit in edits.iter_mut().filter(|_| !renamed.is_empty()) {
         let texts = match edit {
             Request::Define { eq, adjust, computes, .. } => {

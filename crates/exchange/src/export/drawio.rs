@@ -10,7 +10,7 @@ use std::borrow::Cow;
 use std::io::{self, Write};
 
 use loft_drawing::print::{FONT, LABEL_AT, LABEL_SHIFTS, Print};
-use loft_formats::{ObjectWriter, shape_line, take_counted};
+use loft_formats::{ObjectWriter, shape_line, take_counted, unset_lines};
 use loft_layout::{Field, Value, format_mm};
 
 use super::sheet::{HULL, Layer, PIPE_WIDTH, Sheet, mm, write_each};
@@ -42,6 +42,9 @@ pub fn write(sheet: &Sheet, output: &mut impl Write) -> io::Result<()> {
     let mut constraints = vec![String::new(); slots.len()];
     let rows = sheet.rows();
     sheet.constraint_lines(&rows).for_each(|(slot, line)| constraints[slot].extend([&*line, "\n"]));
+    for shape in sheet.prints.iter().map(|it| it.shape).chain(rows.iter().copied()) {
+        constraints[shape.slot() as usize].extend(unset_lines(shape).into_iter().map(|it| it + "\n"));
+    }
     write!(output, r#"<object id="{OWN_IDS}root" label="" {DATA}="""#)?;
     write_lines(ROWS, rows.iter().map(|&it| shape_line(it) + "\n").collect(), output)?;
     write_lines(CONSTRAINTS, rows.iter().map(|it| &*constraints[it.slot() as usize]).collect(), output)?;

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::io::{self, Write};
 
 use loft_drawing::print::Print;
-use loft_layout::{Field, Value, WrittenBy, format_mm};
+use loft_layout::{Field, ShapeView, Value, WrittenBy, format_mm};
 use loft_piping::{Run, ShapePiping};
 use rustc_hash::FxHashMap;
 
@@ -96,9 +96,14 @@ pub fn write_rows(
     table.flush()
 }
 
+/// An attribute's value, unless that is only what an equation reads for want of one.
+pub fn given(shape: ShapeView, name: &str) -> Option<Value> {
+    shape.value(name).filter(|it| *it != Value::Number(0) || !loft_formats::is_unset(shape, name))
+}
+
 fn row(print: &Print, further: &[String], source: Option<&str>) -> Vec<String> {
     let shape = print.shape;
-    let cell = |field: &str| match shape.value(field) {
+    let cell = |field: &str| match given(shape, field) {
         Some(Value::Text(text)) => guarded(&text),
         other => as_text(other.as_ref()),
     };
@@ -112,12 +117,12 @@ fn row(print: &Print, further: &[String], source: Option<&str>) -> Vec<String> {
     };
     let marks = MARKED.map(|field| match field {
         REST => Mark::of(&shape.name(), &[shape.kind().trim(), &length, &x, &y, &width, &height].join(" ")),
-        _ => Mark::of(&shape.name(), &as_text(shape.value(field).as_ref())),
+        _ => Mark::of(&shape.name(), &as_text(given(shape, field).as_ref())),
     });
     let origin = Some(shape.origin()).filter(|origin| origin.writer() != file_writer());
     let arrival = Some(shape.id()).filter(|_| !shape.layout().has_seen(shape.origin()));
     let mut stamp = Stamp::new(&shape.name(), marks, origin, arrival);
-    further.iter().for_each(|name| stamp.add(&shape.name(), name, &as_text(shape.value(name).as_ref())));
+    further.iter().for_each(|name| stamp.add(&shape.name(), name, &as_text(given(shape, name).as_ref())));
     let mut row = vec![
         id,
         kind,

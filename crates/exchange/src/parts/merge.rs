@@ -19,7 +19,7 @@ use super::mangled::{
 use super::stamp::{MARKED, Mark, Stamp};
 use super::table::{SECOND_TABLE, is_heading_of_field};
 use super::{Cell, PartList, Row, trial};
-use crate::export::parts::ERROR;
+use crate::export::parts::{ERROR, given};
 use crate::report::shown;
 use crate::{CellName, Change, Choices, Offer, Report, Shown};
 
@@ -250,7 +250,7 @@ impl PartList {
         report: &mut Report,
     ) -> Result<(Vec<Request>, Vec<usize>), FormatError> {
         self.read_further(layout, report)?;
-        let (mut claims, mut given, mut knows_some) = (Vec::new(), FxHashMap::default(), false);
+        let (mut claims, mut stated, mut knows_some) = (Vec::new(), FxHashMap::default(), false);
         let (mut kept, mut last_line, mut may_be_other_table) = (Vec::new(), None, false);
         let attributes = FxHashSet::from_iter(layout.further_names().map(name_key));
         let named = || self.rows.iter().filter(|it| it.shape(layout).is_ok());
@@ -285,9 +285,13 @@ impl PartList {
             let note = |why: &&'static str| report.note(why, format_args!("{id:.60} on line {line}"));
             let Ok(shape) = found.inspect_err(note) else { continue };
             for cell in cells {
-                let mut claim = Claim { shape, row, cell, old: shape.value(&cell.field), is_clash: false };
+                let mut claim = Claim { shape, row, cell, old: given(shape, &cell.field), is_clash: false };
                 let was_exported = |text: &str| cell.exported == Some(Mark::of(id, text));
-                let is_newer = cell.exported.is_some() && !was_exported(&as_text(claim.old.as_ref()));
+                // Loft 0.6.0 exported a 0 for a number that has no value.
+                let is_as_exported = |value: Option<&Value>| was_exported(&as_text(value));
+                let is_newer = cell.exported.is_some()
+                    && !is_as_exported(claim.old.as_ref())
+                    && !is_as_exported(shape.value(&cell.field).as_ref());
                 let is_taken = take.0.contains(&claim.name());
                 if leave.0.contains(&claim.name()) {
                     continue;
@@ -303,7 +307,7 @@ impl PartList {
                     continue;
                 }
                 claim.check_bore().map_err(|cause| FormatError::new(cause).on_line(*line))?;
-                match given.entry((shape.slot(), &cell.field)) {
+                match stated.entry((shape.slot(), &cell.field)) {
                     Entry::Vacant(entry) => _ = entry.insert((line, &cell.value)),
                     Entry::Occupied(first) if *first.get().1 == cell.value => continue,
                     Entry::Occupied(first) => {

@@ -8,6 +8,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::merge::{Claim, as_text, leave_unseen};
 use super::stamp::MARKED;
+use crate::export::parts::given;
 use crate::{Report, Shown};
 
 const TIED: &str =
@@ -35,7 +36,7 @@ pub fn sift<'a>(
             // The import itself is refused, with its line.
             break;
         }
-        let after = |claim: &Claim| tried.shape(&claim.shape.name())?.value(claim.field());
+        let after = |claim: &Claim| given(tried.shape(&claim.shape.name())?, claim.field());
         let broken = claims.iter().filter(|claim| !claim.is_met_by(after(claim).as_ref()));
         let broken = broken.filter_map(|claim| claim.shape.attribute(claim.field()));
         let mut blamed = upstream(broken.filter(|it| !it.is_locked()), TIED);

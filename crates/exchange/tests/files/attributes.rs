@@ -1,5 +1,6 @@
 //! Further attributes, out and back by CSV.
 
+use super::fabrication::{edit, problems, set};
 use super::*;
 
 const PLANT: &str = r#"{"shape":"V1","kind":"valve","material":"steel","weight":12.5,"dx":-20}
@@ -141,4 +142,57 @@ fn a_bent_line_gives_its_data_to_every_leg() {
 fn a_drawings_bore_that_cannot_be_read_is_reported_in_any_case() {
     let report = import(&mut Layout::new(), "plant.drawio", bent_line(r#"Bore="DN80""#)).unwrap();
     assert!(note(&report, "bores that are no length").ends_with('m'), "{report:?}");
+}
+
+/// Two attributes of A were emptied while a colleague tied them.
+fn emptied() -> Layout {
+    let lines = r#"{"shape":"A","kind":"box","reach":500,"code":"x"}
+        {"shape":"B","kind":"box","y":100}
+        {"constraint":"c","eq":"B.x := A.reach + 100"}
+        {"constraint":"d","eq":"B.label := A.code"}"#;
+    let (mut layout, mut apart) = (open("a.jsonl", lines).0, Layout::new());
+    apart.clone_from(&layout);
+    for tie in ["c", "d"] {
+        apart.author(Writer::from_random(3), 0, &Request::Remove { constraint: tie.into() }).unwrap();
+    }
+    let emptying = loft_formats::parse_edit(
+        r#"{"op":"set","values":{"A.reach":{"absent":true},"A.code":{"absent":true}}}"#,
+    );
+    layout.apply(&apart.author(Writer::from_random(4), 0, &emptying.unwrap()).unwrap().edit);
+    layout.solve();
+    assert_eq!(problems(&layout).len(), 2);
+    layout
+}
+
+#[test]
+#[should_panic(expected = "the file has given them values")]
+fn a_frozen_attribute_that_was_emptied_has_no_value_in_a_file() {
+    let mut layout = emptied();
+    edit(&mut layout, serde_json::json!({"op": "freeze", "freeze": "F", "shapes": ["A"]}));
+    let (again, _) = open("a.jsonl", export(&layout, Format::Jsonl, None));
+    assert_eq!(problems(&again), problems(&layout), "the file has given them values");
+}
+
+#[test]
+fn no_file_gives_a_value_to_an_attribute_that_has_none() {
+    let mut layout = emptied();
+    let file = export(&layout, Format::Jsonl, None);
+    for (name, format) in [("a.jsonl", Format::Jsonl), ("a.drawio", Format::Drawio)] {
+        let (again, _) = open(name, export(&layout, format, None));
+        assert_eq!(
+            (problems(&again), export(&again, Format::Jsonl, None)),
+            (problems(&layout), file.clone())
+        );
+    }
+    assert_eq!(problems(&open("a.jsonl", file.replace(r#""reach":0"#, r#""reach":5"#)).0).len(), 1);
+
+    let list = export(&layout, Format::Csv, None);
+    assert!(list.contains(",0,0,0,0,,,L"), "{list}");
+    assert_eq!(import(&mut layout, "a.csv", &list).unwrap().updated, Some(0));
+    assert_eq!(
+        import(&mut layout, "a.csv", list.replace(",0,0,0,0,,,L", ",0,0,0,0,,0,L")).unwrap().updated,
+        Some(1)
+    );
+    set(&mut layout, serde_json::json!({"A.code": "x"}));
+    assert_eq!(problems(&layout), [""; 0]);
 }

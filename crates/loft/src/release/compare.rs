@@ -6,7 +6,7 @@ use anyhow::Result;
 use serde_json::Value;
 
 use super::parse_name;
-use crate::remote::{Target, each, text};
+use crate::remote::{Target, each, spelt, text};
 use crate::terminal::{exit_status, print, table};
 
 /// Say what moved, by how much, and what else differs between two releases
@@ -77,7 +77,7 @@ fn shape_detail(shape: &Value) -> String {
         return format!("by {} (x {}, y {})", shape["distance"], signed(&shape["dx"]), signed(&shape["dy"]));
     }
     let Some(values) = shape["values"].as_object() else { return text(&shape["kind"]) };
-    let side = |change: &Value, side| change.get(side).map_or("none".into(), Value::to_string);
+    let side = |change: &Value, side| spelt(change.get(side));
     let value = |(name, change): (&String, &Value)| {
         let by = change.get("by").map(|by| format!(" ({})", signed(by))).unwrap_or_default();
         format!("{name} {} -> {}{by}", side(change, "from"), side(change, "to"))

@@ -10,7 +10,7 @@ use axum::routing::get;
 use loft_activity::{Change, ChangeId, Cursor, Effect, Event, Page, Question, Shift, Summary};
 use loft_api::{Call, Json, Problem, settle};
 use loft_formats::ObjectWriter;
-use loft_layout::{Id, Layout, Priority, Role};
+use loft_layout::{Id, Layout, Priority, Role, Value};
 use tokio::time::Instant;
 
 use super::history::Stamper;
@@ -68,15 +68,22 @@ fn describe(
 }
 
 fn with_shifts(object: ObjectWriter, shifts: &[Shift]) -> ObjectWriter {
-    let (mut before, mut after) = (ObjectWriter::default(), ObjectWriter::default());
-    for it in shifts {
-        (before, after) =
-            (before.value(it.field.name(), &it.before), after.value(it.field.name(), &it.after));
-    }
+    // A change of type shifts a number and a text. What an equation still reads of the old one is an error.
+    let side = |value_of: fn(&Shift) -> &Value| {
+        let rank =
+            |it: &Shift| (*value_of(it) == Value::Absent, *value_of(it) == Value::Error, !it.field.is_text());
+        let is_beaten = |it: &&Shift| {
+            let rival =
+                it.field.rival().and_then(|rival| shifts.binary_search_by_key(&&rival, |it| &it.field).ok());
+            rival.is_some_and(|at| rank(&shifts[at]) < rank(it))
+        };
+        let shown = shifts.iter().filter(|it| !is_beaten(it));
+        shown.fold(ObjectWriter::default(), |all, it| all.value(it.field.name(), value_of(it))).finish()
+    };
     if shifts.is_empty() {
         object
     } else {
-        object.raw("before", &before.finish()).raw("after", &after.finish())
+        object.raw("before", &side(|it| &it.before)).raw("after", &side(|it| &it.after))
     }
 }
 

@@ -181,6 +181,10 @@ fn describe(
                     mark(it.at, &it.name, it.sighting == Sighting::Unknown).field("through", &it.source)
                 });
                 let object = object.field("did", "set").raw("values", &named(values)).field("edits", edits);
+                let emptied = BTreeSet::from_iter(
+                    values.iter().filter(|it| it.1 == Value::Absent).map(|it| it.0.name()),
+                );
+                let object = object.optional("emptied", Some(emptied).filter(|it| !it.is_empty()));
                 let object = object.optional("from_us", (*edits > 1).then_some(from_us));
                 let incidental = Vec::from_iter(incidental.iter().map(Field::name));
                 let object = object.optional("incidental", Some(incidental).filter(|it| !it.is_empty()));

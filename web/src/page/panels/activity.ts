@@ -176,7 +176,8 @@ const showCautions = whenChanged(cautions, (texts: (string | false | undefined)[
 
 function row(change: Change): Child {
   const { what, moved, before = {}, after = {}, time } = change;
-  const shifts = Object.keys(after).map((name) => `${name} ${shown(before[name])} → ${shown(after[name])}`);
+  const names = Object.keys({ ...before, ...after });
+  const shifts = names.map((name) => `${name} ${shown(before[name])} → ${shown(after[name])}`);
   const standing = change.provisional ? " · provisional" : "";
   const click = () => trace(traced === change.change ? null : change.change);
   const options = { type: "button", testid: "activity-row", "data-change": change.change, on: { click } };

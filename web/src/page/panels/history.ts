@@ -19,6 +19,10 @@ function described(constraint: string): string {
   return title ? `${constraint}, now “${title}”` : `the constraint ${constraint}`;
 }
 
+function written(change: Change & { did: "set" }): string[] {
+  return [...Object.keys(change.values), ...(change.emptied ?? [])];
+}
+
 function deed(change: Change): string {
   if (change.did === "create") return change.returns ? "Brought it back" : `Created this ${change.kind}`;
   if (change.did === "define") return `Defined ${described(change.constraint)}`;
@@ -26,7 +30,7 @@ function deed(change: Change): string {
     return change.constraint ? `Removed the constraint ${change.constraint}` : "Removed a constraint";
   if ("check" in change) return `${change.did === "check" ? "Added" : "Removed"} the check ${change.check}`;
   if (change.did === "delete") return "Deleted it";
-  const values = Object.entries(change.values).map(([name, value]) => `${name} to ${shown(value)}`);
+  const values = written(change).map((name) => `${name} to ${shown(change.values[name])}`);
   return `Set ${values.join(", ")}`;
 }
 
@@ -34,7 +38,7 @@ function fates(change: Change): string[] {
   if (change.did === "define" && change.rejected)
     return [`Rejected, as ${change.rejected.replace(change.constraint, "it")}`];
   if (change.did !== "set") return [];
-  const isWhole = change.overridden.length === Object.keys(change.values).length;
+  const isWhole = change.overridden.length === written(change).length;
   const words = change.overridden.map((by) => {
     const what = isWhole ? "Overridden" : `${by.attribute} overridden`;
     const through = by.through ? ` through ${by.through}` : "";

@@ -135,3 +135,30 @@ fn following_goes_on_after_the_only_server_has_been_away() {
     cluster.copy("a").save_box("A", 0);
     eventually("the change", || has_printed(r#""shapes":["A"]"#));
 }
+
+#[test]
+fn a_name_has_one_value_on_each_side_and_an_emptying_is_no_error() {
+    let cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    let mut ann = copy_for(&cluster, "ann");
+    ann.save(
+        json!({"op": "create", "shape": "V", "kind": "box", "steel": 316, "grade": "A", "coat": "zinc"}),
+    );
+    ann.sync()
+        .save(json!({"op": "set", "values": {"V.steel": "316L", "V.grade": 5, "V.coat": {"absent": true}}}));
+    ann.sync();
+
+    let api = Api::at(&cluster, "a-1");
+    let change = &api.get("activity?shape=V")["changes"][0];
+    assert_eq!(change["before"], json!({"steel": 316, "grade": "A", "coat": "zinc"}));
+    assert_eq!(change["after"], json!({"steel": "316L", "grade": 5}));
+    assert_eq!(change["what"].as_str().unwrap().matches("steel").count(), 1);
+    let said = run(&cluster, "activity --shape V");
+    assert!(said.contains(r#"steel 316 -> "316L""#) && said.contains(r#"coat "zinc" -> none"#), "{said}");
+
+    let change = &api.get("history?shape=V&sync=true")["changes"][0];
+    assert_eq!(
+        (&change["values"], &change["emptied"]),
+        (&json!({"steel": "316L", "grade": 5}), &json!(["coat"]))
+    );
+    assert!(run(&cluster, "history V").contains("coat = none"));
+}
