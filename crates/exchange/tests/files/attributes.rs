@@ -196,3 +196,10 @@ fn no_file_gives_a_value_to_an_attribute_that_has_none() {
     set(&mut layout, serde_json::json!({"A.code": "x"}));
     assert_eq!(problems(&layout), [""; 0]);
 }
+
+#[test]
+#[should_panic(expected = "the copy has values")]
+fn a_shape_that_is_made_again_gains_no_value() {
+    let Request::Create { values, .. } = emptied().shape("A").unwrap().request() else { unreachable!() };
+    assert!(!values.contains(&("reach".into(), Value::Number(0))), "the copy has values");
+}

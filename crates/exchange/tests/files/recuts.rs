@@ -49,6 +49,7 @@ fn a_header_that_loses_its_branch_or_has_it_on_the_other_side_is_recut() {
     edit(&mut layout, json!({"op": "remove", "constraint": "branch"}));
     assert_eq!(recuts(&layout), ["A", "N"]);
 
+    set(&mut by_ids, json!({"N.field_welds": 300}));
     edit(&mut by_ids, json!({"op": "freeze", "freeze": "aft", "shapes": ["A"]}));
     set(&mut by_ids, json!({"N.y2": 800}));
     assert_eq!(recuts(&by_ids), [""; 0]);
@@ -155,7 +156,6 @@ fn a_freeze_from_level_8_gets_its_cuts_once_and_keeps_the_recuts_that_are_listed
 }
 
 #[test]
-#[should_panic(expected = "a frozen pipe is in another spool")]
 fn a_pipe_beyond_a_straight_joint_changes_no_frozen_spool_without_a_problem() {
     let mut layout = piping(&[MAIN, ([2000, 0, 0], [3000, 0, 0], 50)]);
     freeze(&mut layout, "aft", "id = A");
@@ -164,4 +164,76 @@ fn a_pipe_beyond_a_straight_joint_changes_no_frozen_spool_without_a_problem() {
     let is_frozen = |it: loft_layout::ShapeView| it.is_frozen();
     let remade = loft_exchange::spools_to_remake([(&frozen, &is_frozen), (&layout, &is_frozen)]).unwrap();
     assert!(remade.is_empty() || !recuts(&layout).is_empty(), "a frozen pipe is in another spool");
+}
+
+#[test]
+fn behind_a_field_weld_it_changes_nothing() {
+    let mut layout = piping(&[MAIN, ([2000, 0, 0], [3000, 0, 0], 50)]);
+    set(&mut layout, json!({"A.field_welds": "-0"}));
+    freeze(&mut layout, "aft", "id = A");
+    set(&mut layout, json!({"B.x2": 3500}));
+    assert_eq!(recuts(&layout), [""; 0]);
+}
+
+/// Deletes A and makes it again, as itself or as a new pipe.
+fn make_again(layout: &mut Layout, keeps_origin: bool) {
+    let pipe = layout.shape("A").unwrap();
+    let origin = keeps_origin.then(|| Request::Origin { shape: "A".into(), origin: pipe.origin() });
+    let ties = pipe.constraints().map(|it| it.request_for(None));
+    let requests = Vec::from_iter([pipe.request()].into_iter().chain(origin).chain(ties));
+    edit(layout, json!({"op": "delete", "shape": "A"}));
+    layout.author(Writer::from_random(6), 0, &Request::Batch(requests)).unwrap();
+}
+
+#[test]
+fn a_field_weld_or_an_elbow_that_moves_with_the_upgrade_is_a_recut() {
+    let z = |bore| {
+        [
+            ([0; 3], [3000, 0, 0], bore),
+            ([3000, 0, 0], [3000, 2000, 0], 80),
+            ([3000, 2000, 0], [6000, 2000, 0], bore),
+        ]
+    };
+    let corner = [MAIN, ([2000, 0, 0], [2000, 900, 0], 50)];
+    // In the first Z no fitting changes its owner.
+    for (pipes, listed) in
+        [(&z(50)[..], &["A", "B", "C"][..]), (&z(80), &["A", "B", "C"]), (&corner, &["A", "B"])]
+    {
+        for has_come_back in [false, true] {
+            let mut layout = piping(pipes);
+            has_come_back.then(|| make_again(&mut layout, true));
+            layout.authoring_at_level(8, |it| freeze(it, "aft", "kind = pipe"));
+            layout.author(Writer::from_random(4), 0, &Request::KeepCuts).unwrap();
+            judge(&mut layout);
+            let mut found = recuts(&layout);
+            found.sort();
+            assert_eq!(found, if has_come_back { listed } else { &[] }, "{pipes:?}");
+        }
+    }
+}
+
+#[test]
+fn so_is_a_weld_that_goes_to_the_frozen_bill_since_its_neighbour_is_made_anew() {
+    for keeps_origin in [true, false] {
+        let mut layout = piping(&[MAIN, ([2000, 0, 0], [3000, 0, 0], 50)]);
+        freeze(&mut layout, "fore", "id = B");
+        make_again(&mut layout, keeps_origin);
+        assert_eq!(recuts(&layout).len(), usize::from(!keeps_origin));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the spool is longer")]
+fn a_spool_of_very_many_pipes_is_watched_to_its_end() {
+    let mut layout = piping(&[MAIN]);
+    super::fabrication::import_spec(&mut layout, "CS150", "bore,gap\n50,2").unwrap();
+    for at in 0..70 {
+        let (before, x) = (if at == 0 { "A".into() } else { format!("N{}", at - 1) }, 2000 + 500 * at);
+        let pipe = json!({"op": "create", "shape": format!("N{at}"), "kind": "pipe", "spec": "CS150", "bore": 50, "x1": x, "x2": x + 500});
+        edit(&mut layout, pipe);
+        tie(&mut layout, &format!("t{at}"), &format!("N{at}.x1 = {before}.x2"));
+    }
+    freeze(&mut layout, "aft", "id = A");
+    set(&mut layout, json!({"N69.x2": 50_000}));
+    assert_eq!(recuts(&layout), ["A"], "the spool is longer");
 }

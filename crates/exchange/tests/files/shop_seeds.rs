@@ -251,6 +251,32 @@ fn a_frozen_pipe_whose_cut_list_differs_is_a_problem() {
     assert!(differing > 300 && spared > 5 * differing, "{differing} differ, and {spared} are not listed");
 }
 
+#[test]
+fn a_frozen_pipe_whose_spool_differs_is_a_problem() {
+    let (mut differing, mut alike) = (0, 0);
+    for seed in seeds() {
+        let (_, [mut site, _]) = drawn(seed);
+        site.freeze("A");
+        let frozen = site.layout.clone();
+        (0..3).for_each(|_| site.change());
+        let points = |layout: &Layout| {
+            let (query, mut file) = ("has freeze".parse().unwrap(), Vec::new());
+            loft_exchange::export(layout, Format::Pcf, Some(&query), &mut file).unwrap();
+            let file = String::from_utf8(file).unwrap();
+            let welded = records(&file).into_iter().filter(|it| it.0 == "PIPE" || it.1.contains(&"SKEY WW"));
+            let said = |line: &&str| line.starts_with("END-POINT");
+            BTreeSet::from_iter(
+                welded.map(|it| BTreeSet::from_iter(it.1.into_iter().filter(said).map(String::from))),
+            )
+        };
+        let changes = &points(&frozen) ^ &points(&site.layout);
+        assert!(changes.is_empty() || !recuts(&site.layout).is_empty(), "seed {seed}: {changes:?}");
+        differing += usize::from(!changes.is_empty());
+        alike += usize::from(recuts(&site.layout).is_empty());
+    }
+    assert!(differing > 20 && alike > 20, "{differing} differ, and {alike} have no recut");
+}
+
 /// By spool, each point that the PCF has, with all that it says of that.
 fn clouds(layout: &Layout) -> BTreeMap<String, Vec<(Place, String)>> {
     let (file, mut clouds) = (export(layout, Format::Pcf, None), BTreeMap::<_, Vec<_>>::new());

@@ -337,3 +337,15 @@ fn no_two_pipes_of_a_line_give_one_name() {
         |pipe: u32| seen.insert(loft_piping::Spool::name_for(Some("50-BA-101"), &format!("P{pipe}/1")));
     assert!((0..200_000).all(is_new), "two spools have one name");
 }
+
+#[test]
+fn a_spool_of_another_outside_diameter_is_made_again() {
+    let with = |outside: &str| {
+        let mut layout = piping(&[MAIN]);
+        super::fabrication::import_spec(&mut layout, "CS150", &format!("bore,outside\n50,{outside}"))
+            .unwrap();
+        layout
+    };
+    assert_eq!(remade(&with("60.3"), &with("57")), ["A/1"]);
+    assert_eq!(remade(&with(""), &with("57")), [""; 0]);
+}

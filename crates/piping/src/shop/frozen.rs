@@ -26,8 +26,9 @@ impl Cutting<'_> {
     }
 
     /// Freezes store it, so a later version must give the same digest for the same cutting.
-    fn digest(&self) -> [u8; 16] {
+    fn digest(&self, pipe: u32, spools_beyond: &[[u8; 32]]) -> [u8; 16] {
         let mut hasher = blake3::Hasher::new();
+        hasher.update(spools_beyond.as_flattened());
         let mut put = |words: &[&str], numbers: &[i64]| {
             let lengths = words.iter().map(|it| it.len() as i64);
             let counts = [words.len(), numbers.len()].map(|it| it as i64);
@@ -37,7 +38,8 @@ impl Cutting<'_> {
             words.iter().for_each(|it| _ = hasher.update(it.as_bytes()));
         };
         if let Some(row) = self.row {
-            put(&[row.spec, row.code(Code::Pipe)], &[row.bore, row.size(Size::Spool).unwrap_or(0)]);
+            let [spool, outside] = [Size::Spool, Size::Outside].map(|it| row.size(it).unwrap_or(0));
+            put(&[row.spec, row.code(Code::Pipe)], &[row.bore, spool, outside]);
         }
         for &Stretch { span: [from, to], ref item } in self.own_stretches() {
             match item {
@@ -62,6 +64,7 @@ impl Cutting<'_> {
                         to_bore,
                         it.angle().unwrap_or(it.skew),
                         it.field_weld.is_some().into(),
+                        (it.owner == pipe).into(),
                     ];
                     put(&[it.kind(), it.part()], &numbers);
                 }
@@ -74,12 +77,8 @@ impl Cutting<'_> {
     }
 }
 
-pub(super) fn kept(cutting: Option<&Cutting>) -> KeptCut {
-    cutting.map_or(KeptCut::Uncut, |it| KeptCut::Cut(it.pieces().map(|it| it.length).collect(), it.digest()))
-}
-
 /// What a new freeze of some shapes keeps, if they have pipes. It renews each of its owner's that has no other pipes.
-pub fn cuts_to_keep(layout: &Layout, shapes: &[u32], owner: &str) -> Option<Cuts> {
+pub fn cuts_to_keep<'a>(layout: &'a Layout, shapes: &[u32], owner: &str) -> Option<Cuts> {
     let is_pipe = |it: &ShapeView| it.kind() == PIPE_KIND;
     let mut pipes = Vec::from_iter(shapes.iter().filter_map(|&it| layout.shape_at(it)).filter(is_pipe));
     pipes.sort_unstable_by_key(ShapeView::id);
@@ -93,7 +92,10 @@ pub fn cuts_to_keep(layout: &Layout, shapes: &[u32], owner: &str) -> Option<Cuts
             && theirs.all(|it| slots.contains(&it.slot()))
             && freeze.deletions().is_empty()
     };
-    let keep = |fittings: &Fittings, pipe: ShapeView| (pipe.origin(), kept(fittings.cutting(pipe).as_ref()));
+    let keep = |it: &Fittings<'a>, pipe: ShapeView<'a>| {
+        let is_held = |it: ShapeView| slots.contains(&it.slot());
+        (pipe.origin(), it.plant.kept(&it.atlas, pipe, it.cutting(pipe).as_ref(), is_held))
+    };
     Some(Cuts {
         pipes: Fittings::of(layout).for_each(&pipes, keep),
         renews: layout.freezes().filter(is_renewed).map(|it| it.id()).collect(),
@@ -114,7 +116,7 @@ fn difference(then: Option<&KeptCut>, now: &KeptCut) -> String {
     match (then, now) {
         (Some(KeptCut::Doubted(cause)), _) => cause.clone(),
         (Some(KeptCut::Cut(then, _)), KeptCut::Cut(now, _)) if then == now => {
-            "its fittings or welds are not as they were frozen".into()
+            "its fittings, welds or spools are not as they were frozen".into()
         }
         (Some(KeptCut::Cut(then, _)), KeptCut::Cut(now, _)) => {
             format!("is cut to {}, where it was frozen at {}", in_words(now), in_words(then))
@@ -127,6 +129,19 @@ fn difference(then: Option<&KeptCut>, now: &KeptCut) -> String {
 }
 
 impl<'a> Plant<'a> {
+    /// What a freeze that holds some pipes keeps of one.
+    pub(super) fn kept(
+        self,
+        index: &dyn Nearby,
+        pipe: ShapeView<'a>,
+        cutting: Option<&Cutting>,
+        is_held: impl Fn(ShapeView) -> bool,
+    ) -> KeptCut {
+        let Some(cutting) = cutting else { return KeptCut::Uncut };
+        let digest = cutting.digest(pipe.slot(), &self.spools_beyond(index, (pipe, cutting), is_held));
+        KeptCut::Cut(cutting.pieces().map(|it| it.length).collect(), digest)
+    }
+
     /// Each freeze goes by its own cuts, so another's cannot hide a change.
     pub(crate) fn recut(
         self,
@@ -134,10 +149,13 @@ impl<'a> Plant<'a> {
         pipe: ShapeView<'a>,
         cutting: Option<&Cutting>,
     ) -> Option<Problem> {
-        let now = pipe.is_frozen().then(|| kept(cutting))?;
+        pipe.is_frozen().then_some(())?;
         let objection = |freeze: FreezeView<'a>| {
             let cause = match freeze.kept_cuts(pipe) {
-                Some(then) => (!then.contains(&now)).then(|| difference(then.first(), &now))?,
+                Some(then) => {
+                    let now = self.kept(index, pipe, cutting, |it| freeze.has(it));
+                    (!then.contains(&now)).then(|| difference(then.first(), &now))?
+                }
                 None => self.doubt_by_causes(pipe, cutting)?,
             };
             (!freeze.is_renewed()).then_some((freeze, cause))

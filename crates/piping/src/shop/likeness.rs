@@ -10,6 +10,7 @@ use loft_layout::name_key;
 use super::works::{Component, Port, Works};
 use super::{Form, Item, Spool};
 use crate::space::{Frame, Run, Spot, apart};
+use crate::spec::Size;
 use crate::{ROUNDING, ShapePiping};
 
 /// How far a point of a spool may be from where it was, once that has been moved and turned.
@@ -23,10 +24,21 @@ struct Description<'a> {
     kind: &'a str,
     part: &'a str,
     row: Option<(&'a str, i64)>,
+    outside: Outside,
     form: Option<Form>,
     valve_type: Option<String>,
     tag: Option<Cow<'a, str>>,
     system: Option<String>,
+}
+
+/// An outside diameter. One that a specification leaves out is like any.
+#[derive(Clone)]
+struct Outside(Option<i64>);
+
+impl PartialEq for Outside {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.zip(other.0).is_none_or(|(own, other)| own == other)
+    }
 }
 
 /// Which point of a component something is.
@@ -56,6 +68,7 @@ impl Component<'_> {
             kind: self.kind(),
             part: self.part(),
             row: self.own_row().map(|it| (it.spec, it.bore)),
+            outside: Outside(self.own_row().and_then(|it| it.size(Size::Outside))),
             form: match &self.item {
                 // Its angle shows in its place, to within the slack.
                 Item::Derived(it) if !matches!(it.form, Form::Bend { .. }) => Some(it.form),

@@ -4,6 +4,7 @@
 //! - What two pipes share is in the cutting of both, and belongs to just one, which counts it.
 //! - Where it cannot tell, it gives no cutting, and the problem list says why.
 
+mod border;
 mod corners;
 mod cutter;
 mod faces;

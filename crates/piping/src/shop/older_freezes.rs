@@ -2,11 +2,13 @@
 //!
 //! Such a freeze is given them once, as 0.6.0 would cut them then. A pipe that 0.6.0 would list stays listed, so that rule is here.
 
+use std::collections::BTreeSet;
+
 use loft_layout::raw::PIPE_KIND;
 use loft_layout::{Cuts, FreezeView, KeptCut, Layout, Reading, ShapeView, format_mm};
+use rustc_hash::FxHashMap;
 
-use super::Cutting;
-use super::frozen::kept;
+use super::{Cutting, Works};
 use crate::contacts::Contact;
 use crate::joints::Part;
 use crate::spec::{Row, spec_of};
@@ -21,16 +23,35 @@ pub fn freeze_lacking_cuts(layout: &Layout) -> Option<FreezeView<'_>> {
 /// What such a freeze is to keep.
 pub fn cuts_to_adopt<'a>(layout: &'a Layout, freeze: FreezeView<'a>) -> Cuts {
     let pipes = Vec::from_iter(freeze.shapes().filter(|it| it.kind() == PIPE_KIND));
+    let [mut then, now] = [(); 2].map(|()| Fittings::of(layout));
+    then.plant.is_as_in_0_6_0 = true;
+    let spools = [&then, &now].map(|it| spools_by_pipe(&Works::of(it, &pipes)));
     let keep = |fittings: &Fittings<'a>, pipe: ShapeView<'a>| {
-        let cutting = fittings.cutting(pipe);
+        let kept = |it: &Fittings<'a>| {
+            it.plant.kept(&it.atlas, pipe, it.cutting(pipe).as_ref(), |it| freeze.has(it))
+        };
         let seats = fittings.bearing_on(pipe.slot()).filter(|it| it.span.is_some());
         let loose = seats.filter_map(|it| it.fitting).find(|it| !it.is_frozen());
-        let doubt = fittings.plant.doubt_by_causes(pipe, cutting.as_ref()).or(loose.map(is_cut_by));
-        (pipe.origin(), doubt.map_or_else(|| kept(cutting.as_ref()), KeptCut::Doubted))
+        let doubt =
+            fittings.plant.doubt_by_causes(pipe, fittings.cutting(pipe).as_ref()).or(loose.map(is_cut_by));
+        // No cutting shows where the length of a spool puts its field welds.
+        let is_respooled =
+            spools[0].get(&pipe.slot()) != spools[1].get(&pipe.slot()) && kept(fittings) == kept(&now);
+        let doubt =
+            doubt.or(is_respooled.then(|| "has gone into other spools with the upgrade from 0.6.0".into()));
+        (pipe.origin(), doubt.map_or_else(|| kept(fittings), KeptCut::Doubted))
     };
-    let mut fittings = Fittings::of(layout);
-    fittings.plant.is_as_in_0_6_0 = true;
-    Cuts { pipes: fittings.for_each(&pipes, keep), renews: Vec::new() }
+    Cuts { pipes: then.for_each(&pipes, keep), renews: Vec::new() }
+}
+
+/// By a pipe's slot, the digests of the spools that have its pieces.
+fn spools_by_pipe(works: &Works) -> FxHashMap<u32, BTreeSet<[u8; 32]>> {
+    let mut spools = FxHashMap::<_, BTreeSet<_>>::default();
+    for spool in &works.spools {
+        let digest = works.digest_of(spool);
+        works.pipes_of(spool).iter().for_each(|it| _ = spools.entry(it.slot()).or_default().insert(digest));
+    }
+    spools
 }
 
 fn is_cut_by(input: ShapeView) -> String {

@@ -130,13 +130,20 @@ impl<'a> Works<'a> {
             let more = fittings.for_each(&next, |fittings, pipe| (pipe, fittings.cutting(pipe)));
             let joined = more.iter().flat_map(|(pipe, it)| {
                 it.iter()
-                    .flat_map(|it| it.welded_to(fittings))
+                    .flat_map(|it| it.joined_to(fittings))
                     .filter_map(|slot| pipe.layout().shape_at(slot))
             });
             next = joined.filter(|it| it.kind() == PIPE_KIND && known.insert(it.slot())).collect();
             cuttings.extend(more);
         }
-        let plant = fittings.plant;
+        Self::of_cuttings(fittings.plant, cuttings)
+    }
+
+    /// A weld to a pipe that is not among these is a field weld.
+    pub(super) fn of_cuttings(
+        plant: Plant<'a>,
+        mut cuttings: Vec<(ShapeView<'a>, Option<Cutting<'a>>)>,
+    ) -> Self {
         cuttings.sort_by_cached_key(|it| plant.precedence(it.0.slot()));
         let (mut works, mut spares) = (Self::default(), Vec::new());
         for (pipe, cutting) in &cuttings {
@@ -294,18 +301,20 @@ impl<'a> Works<'a> {
 }
 
 impl Cutting<'_> {
-    /// The slots of the shapes that a weld or a bolted face could lead to.
-    fn welded_to(&self, fittings: &Fittings) -> impl Iterator<Item = u32> {
-        let mates = self
-            .rows
-            .iter()
-            .filter_map(|it| it.last)
-            .flat_map(|it| fittings.plant.berths(&fittings.atlas, it));
+    /// The slots of the shapes that a weld could lead to.
+    pub(super) fn welded_to(&self) -> impl Iterator<Item = u32> {
         let seats = self.stretches.iter().filter_map(|it| match &it.item {
             Item::Placed(seat, Some(_)) => Some(seat),
             _ => None,
         });
         let beyond = seats.flat_map(|seat| seat.berths.iter().map(|it| it.0));
-        self.inputs.iter().chain(&self.sequels).copied().chain(beyond).chain(mates.map(|it| it.0))
+        self.inputs.iter().chain(&self.sequels).copied().chain(beyond)
+    }
+
+    /// The same, or a bolted face.
+    fn joined_to(&self, fittings: &Fittings) -> impl Iterator<Item = u32> {
+        let mates = self.rows.iter().filter_map(|it| it.last);
+        let mates = mates.flat_map(|it| fittings.plant.berths(&fittings.atlas, it));
+        self.welded_to().chain(mates.map(|it| it.0))
     }
 }
