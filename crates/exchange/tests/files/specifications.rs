@@ -32,6 +32,8 @@ fn another_unit_is_refused_wherever_it_is_given() {
         refused(&format!("{HEAD}\n{ROW}\n{said}"), "line 3: lengths must be in millimetres");
     }
     refused(&format!("{HEAD},Unit\n{ROW},in"), "line 2: lengths must be in millimetres");
+    refused(&format!("{HEAD},Remarks\n{ROW},inch"), "line 2: lengths must be in millimetres");
+    refused("DN,flange\n50,2.5", "cannot be in millimetres");
     refused("DN,OD in inches\n50,60", "must be in millimetres");
 }
 
@@ -76,8 +78,16 @@ fn a_second_table_is_read_only_under_the_same_headings() {
     {
         assert_eq!(read(&list(between)), read(&list("")), "{between}");
     }
-    for between in ["DN,flange,tee,gap", "DN,elbow90,elbow45,gap", "DN,tee,flange", "Size,A,B,C", "DN,Weight"]
-    {
+    for between in [
+        "DN,flange,tee,gap",
+        "DN,elbow90,elbow45,gap",
+        "DN,tee,flange",
+        "Size,A,B,C",
+        "DN,Weight",
+        ",flange",
+        "Elbow 90",
+        "Flanges",
+    ] {
         refused(&list(between), "line 3: a second table starts here");
     }
 }

@@ -59,20 +59,26 @@ impl SpecList {
                 continue;
             }
             let has_figures = record.iter().enumerate().any(|(at, it)| has_lengths(at) && is_figure(it));
-            check_unit(&record, |at| Some(at) == units || has_lengths(at) && !has_figures).map_err(refuse)?;
+            // Beside figures, a bare sign may be a ditto mark, or what pipe is ordered by.
+            let may_give_unit = |at| {
+                Some(at) == units || if has_figures { plain(&record[at]).len() > 2 } else { has_lengths(at) }
+            };
+            check_unit(&record, may_give_unit).map_err(refuse)?;
             if !has_figures {
                 let filled = Vec::from_iter(record.iter().filter(|it| !it.trim().is_empty()));
                 if !filled.is_empty() {
                     report.note("rows that are only a remark", format_args!("line {line}"));
                 }
                 // Headings can take several rows, so none starts a table before the first figures.
-                if filled.iter().filter(|it| plain(it) != "mm").count() > 1 && !rows.is_empty() {
+                let is_heading = |it: &&str| Column::headed(it.trim().trim_end_matches('s')).is_some();
+                let has_several = filled.iter().filter(|it| plain(it) != "mm").count() > 1;
+                if (has_several || filled.iter().any(is_heading)) && !rows.is_empty() {
                     other_headings.get_or_insert(line);
                 }
                 continue;
             }
             if let Some(line) = other_headings {
-                let cause = format!("{SECOND_TABLE}. If this is a remark, put it in one cell");
+                let cause = format!("{SECOND_TABLE}. If this is a remark, make it a sentence in one cell");
                 return Err(FormatError::new(cause).on_line(line));
             }
             table.check_width(&record).and_then(|()| table.check_quotes(&record)).map_err(refuse)?;
