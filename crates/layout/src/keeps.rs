@@ -59,7 +59,7 @@ impl Layout {
 
     #[inline]
     pub(crate) fn slot_version(&self, attr: Attr) -> Option<Priority> {
-        self.slot_versions.get(&self.solver.cell(attr)?).copied()
+        self.slot_versions.get(self.solver.cell(attr)?).copied()
     }
 
     #[inline]
@@ -78,7 +78,7 @@ impl Layout {
         };
         match slot {
             Some(slot) => self.slot_versions.insert(attr, slot.version),
-            None => self.slot_versions.remove(&attr),
+            None => self.slot_versions.remove(attr),
         };
         let keep = slot.and_then(|slot| slot.keep.as_ref()).filter(|(rank, _)| *rank < Rank::LOCKED);
         let keep = keep.map(|(rank, value)| self.raw_keep(attr, *rank, value));
@@ -96,10 +96,9 @@ impl Layout {
     pub(crate) fn restamp_keeps(&mut self) {
         self.latest_time = self.last_edits().map(|(.., time_us)| time_us).max().unwrap_or(0);
         let version = Priority::new(self.latest_time, Priority::MAX_WRITER, Priority::MAX_PART);
-        self.slot_versions.values_mut().for_each(|it| *it = version);
-        let mut empty =
-            Vec::from_iter(self.slot_versions.keys().copied().filter(|&it| self.solver.keep(it).is_none()));
-        empty.sort_unstable();
+        let (empty, kept): (Vec<_>, Vec<_>) =
+            self.slot_versions.cells().partition(|&it| self.solver.keep(it).is_none());
+        kept.into_iter().for_each(|attr| self.slot_versions.insert(attr, version));
         empty.iter().for_each(|&attr| self.set_slot(attr, None));
         self.drop_unheld(&empty);
     }

@@ -197,7 +197,7 @@ impl Layout {
         self.columns_of(shape).into_iter().for_each(|column| self.drop_from_column(shape, column));
         let (id, first) = (self.shapes.slab[shape].id, self.shapes.slab[shape].first());
         let count = self.shapes.standard(shape).len();
-        (0..count).for_each(|index| _ = self.slot_versions.remove(&first.nth(index)));
+        (0..count).for_each(|index| self.slot_versions.remove(first.nth(index)));
         self.solver.remove_attributes(first, count);
         self.shapes.registry.remove(shape, self.shapes.id(shape));
         self.shapes.ids.release(id);

@@ -109,7 +109,7 @@ impl Layout {
             self.attribute_view(attr).written_value() == ABSENT
                 || self.shapes.registry.hidden.len() > 0
                     && self.is_unwritten(attr)
-                    && !self.slot_versions.contains_key(&self.solver.cell(attr).unwrap_or(attr))
+                    && self.slot_version(attr).is_none()
                     && self.is_named(attr)
         };
         let is_empty = || {
@@ -139,7 +139,7 @@ impl Layout {
             if self.is_unwritten(attr)
                 && self.solver.column(attr).is_some()
                 && self.solver.pin(attr).is_none_or(|pin| pin.value == ABSENT)
-                && !self.slot_versions.contains_key(&attr)
+                && self.slot_version(attr).is_none()
                 && !self.is_named(attr)
             {
                 let (shape, field) = self.place(attr);

@@ -6,13 +6,12 @@
 //! - One that is added by [column](crate::columns) has no cell at first. Any handle can be read, but only that of a
 //!   cell can be changed here.
 
-use rustc_hash::FxHashMap;
-
 use crate::pile::{HANDLE, Pile};
 use crate::runs::Runs;
 use crate::slab::NONE;
 use crate::{
-    ABSENT, Attr, Column, Columns, Keep, MAX_HANDLES, MAX_STAMPS, Pin, Priority, Rank, Slab, Stamp, Stamps,
+    ABSENT, Attr, ByCell, Column, Columns, Keep, MAX_HANDLES, MAX_STAMPS, Pin, Priority, Rank, Slab, Stamp,
+    Stamps,
 };
 
 const TEXT: u32 = 1 << 31;
@@ -45,7 +44,7 @@ pub(crate) struct Attributes {
     origins: Pile<Origin>,
     stamps: Stamps,
     writes: Slab<(i64, Priority)>,
-    keeps: FxHashMap<Attr, Keep>,
+    keeps: ByCell<Keep>,
     /// By the handle of the write.
     pins: Vec<Pin>,
     pin_count: usize,
@@ -187,7 +186,8 @@ impl Attributes {
     pub fn keep(&self, attr: Attr) -> Option<Keep> {
         let attr = self.cell(attr)?;
         let cell = self.cells[attr.0];
-        (cell.link & HAS_WRITE != 0 && cell.word & KEPT != 0).then(|| self.keeps[&attr])
+        (cell.link & HAS_WRITE != 0 && cell.word & KEPT != 0)
+            .then(|| *self.keeps.get(attr).expect("it is kept"))
     }
 
     pub fn store_keep(&mut self, attr: Attr, keep: Option<Keep>) {
@@ -197,7 +197,7 @@ impl Attributes {
             self.keeps.insert(attr, keep);
         } else if self.keep(attr).is_some() {
             self.cells[attr.0].word &= !KEPT;
-            self.keeps.remove(&attr);
+            self.keeps.remove(attr);
         }
     }
 

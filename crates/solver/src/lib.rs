@@ -33,7 +33,7 @@
 //! | plan | `claim`, `tree`, `plan`, `risen`, `upstream`, `wide`, `turn`, `bodies`, `reshape` | which attribute does each constraint compute? |
 //! | values | `propagate`, `roles`, `prepare`, `strain`, `evaluate`, `lines`, `typing`, `captions` | what is each attribute's value? |
 //!
-//! Under them, `pile`, `slab`, `runs`, `stamps`, `cells`, `columns` and `lists` keep all this small. `together` builds all
+//! Under them, `pile`, `slab`, `runs`, `sparse`, `stamps`, `cells`, `columns` and `lists` keep all this small. `together` builds all
 //! three at once, `abandon` gives up whole groups at once, and `recovery` builds them again after a panic.
 
 mod abandon;
@@ -79,6 +79,7 @@ mod roles;
 mod runs;
 mod self_check;
 mod slab;
+mod sparse;
 mod stamps;
 mod strain;
 mod strings;
@@ -111,6 +112,7 @@ pub use priority::{Priority, Rank};
 pub use recovery::recovers_from_panic;
 pub use relation::{Relation, Step, run_exactly};
 pub use slab::{NONE, Slab};
+pub use sparse::ByCell;
 pub use stamps::{MAX_STAMPS, Stamp, Stamps};
 pub use strings::{Arena, Texts, neighbourly_hash};
 pub use together::Island;

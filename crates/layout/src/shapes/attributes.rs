@@ -248,10 +248,7 @@ impl Layout {
         if self.shapes.field(column).is_origin() {
             self.shapes.lines.remove(self.shapes.id(shape));
         }
-        let attr = self.solver.columns().handle(shape, column);
-        if attr.is_cell() {
-            self.slot_versions.remove(&attr);
-        }
+        self.slot_versions.remove(self.solver.columns().handle(shape, column));
         self.solver.remove_from_column(shape, column);
         self.shapes.fields.release(column.number());
     }

@@ -57,7 +57,7 @@ impl Layout {
         self.put_posts(&mut first[COUNTS], |_| true);
         self.put_reserve(&mut first[COUNTS]);
         self.put_one_value(&mut first[COUNTS]);
-        let places = self.slot_versions.keys().map(|&attr| (self.place(attr), attr));
+        let places = self.slot_versions.cells().map(|attr| (self.place(attr), attr));
         let mut slots =
             Vec::from_iter(places.map(|((shape, field), attr)| (positions[shape as usize], field, attr)));
         slots.sort_unstable();
