@@ -21,16 +21,16 @@ impl Layout {
         let con = self.find_constraint(constraint.resolve(context.edit))?;
         let relation = self.solver.equation(con).0;
         (context.templates.get(*template as usize) == Some(&Some(relation))).then_some(())?;
-        let shapes: SmallVec<[u32; 4]> =
-            shapes.iter().map(|it| self.shapes.find(it.resolve(context.edit))).collect::<Option<_>>()?;
+        let (named, shapes) = (shapes, SmallVec::<[u32; 4]>::from_iter(self.shapes_of(con)));
         let (form, follower) = (self.forms.form(relation), self.solver.term(con, 0));
-        let is_alike = self.shapes_of(con).eq(shapes.iter().copied())
-            && self.has_cancelled_terms(relation, &shapes)
-            && !form.is_gear()
-            && !self.solver.is_text(follower)
-            && self.unwritten_in(con).is_empty()
-            && !is_reserved(name)
-            && !is_reserved(self.constraints.given_name(con.0));
+        let is_alike =
+            shapes.iter().map(|&it| self.shapes.id(it)).eq(named.iter().map(|it| it.resolve(context.edit)))
+                && self.has_cancelled_terms(relation, &shapes)
+                && !form.is_gear()
+                && !self.solver.is_text(follower)
+                && self.unwritten_in(con).is_empty()
+                && !is_reserved(name)
+                && !is_reserved(self.constraints.given_name(con.0));
         (is_alike && (!self.has_freezes() || self.solver.hold_on(follower) == Hold::Free)).then_some(con)
     }
 

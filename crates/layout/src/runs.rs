@@ -41,8 +41,15 @@ impl Layout {
         mut ops: &[Op],
         mut before: impl FnMut(&mut Self, &Op),
     ) {
-        let together_from_ops = Tuning::current().together_from_ops;
+        let (together_from_ops, mut fetched) = (Tuning::current().together_from_ops, first);
         while let Some(run) = ops.chunk_by(|one, next| Run::of(one) == Run::of(next)).next() {
+            if fetched <= first
+                && ops.len() >= FETCHED_OPS
+                && matches!(ops[0], Op::Remove { keep: Some(_), .. })
+            {
+                self.fetch_subjects(context.edit, &ops[..FETCHED_OPS]);
+                fetched = first + FETCHED_OPS;
+            }
             if let [removal @ Op::Remove { keep, .. }, definition, rest @ ..] = ops
                 && let Some(con) = self.redefined_by(context, [removal, definition])
             {
@@ -63,7 +70,7 @@ impl Layout {
                 _ => {
                     for (first, ops) in (first..).step_by(FETCHED_OPS).zip(run.chunks(FETCHED_OPS)) {
                         if is_long {
-                            self.fetch_names(ops);
+                            self.fetch_subjects(context.edit, ops);
                         }
                         for (index, op) in (first..).zip(ops) {
                             before(self, op);
@@ -74,6 +81,21 @@ impl Layout {
             }
             (first, ops) = (first + run.len(), &ops[run.len()..]);
         }
+    }
+
+    /// Fetches the ids that up to [`FETCHED_OPS`] give, and what they remove and keep.
+    fn fetch_subjects(&self, edit: Priority, ops: &[Op]) {
+        self.fetch_names(ops);
+        let removals = ops.iter().filter_map(|op| match op {
+            Op::Remove { constraint, keep } => Some((constraint.resolve(edit), keep.as_deref())),
+            _ => None,
+        });
+        let kept = removals.clone().filter_map(|(_, keep)| Some(keep?.shape.resolve(edit)));
+        std::hint::black_box(
+            self.shapes.registry.guess(kept).iter().fold(0, |sum, &it| sum ^ self.shapes.id(it).part()),
+        );
+        let strays = self.constraints.guess(removals.map(|(id, _)| id));
+        self.constraints.fetch(strays.iter().map(|&slot| self.constraints.given_name(slot)));
     }
 
     fn fetch_names(&self, ops: &[Op]) {

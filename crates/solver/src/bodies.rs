@@ -59,7 +59,7 @@ pub(crate) struct Body {
     pub is_frayed: bool,
     /// It is known to have no ports, so it moves without a walk.
     pub is_unread: bool,
-    /// How often a side of it has been shifted since it was settled.
+    /// How often a side of it has been shifted since it was settled. A large side counts several times.
     pub shifts: u8,
 }
 

@@ -11,7 +11,8 @@ use crate::propagate::Agenda;
 use crate::slab::NONE;
 use crate::walk::Reach;
 
-/// With more strained constraints than this, one pass over a body beats shifting a side for each.
+/// With more strained constraints than this, or with sides that add up to a quarter of it, one pass over a body beats shifting a side
+/// for each.
 const MOST_SHIFTS: u8 = 8;
 
 impl Solver {
@@ -37,7 +38,7 @@ impl Solver {
         }
         let (wanted, body) = (self.compute(constraint, 0), &self.bodies.slab[handle]);
         let error = wanted.wrapping_sub(self.bodies.value(&self.graph.nodes[self.graph.node(constraint, 0)]));
-        if body.wild || !is_tame(wanted) || error != 0 && body.shifts == MOST_SHIFTS {
+        if body.wild || !is_tame(wanted) || error != 0 && body.shifts >= MOST_SHIFTS {
             self.bodies.bend(handle);
         } else if error != 0 {
             self.shift(constraint, handle, error);
@@ -65,7 +66,8 @@ impl Solver {
             }
         }
         self.changed += side.len();
-        self.bodies.slab[handle].shifts += 1;
+        let body = &mut self.bodies.slab[handle];
+        body.shifts += (4 * usize::from(MOST_SHIFTS) * side.len()).div_ceil(body.size as usize) as u8;
         self.bodies.mark_dirty(handle);
     }
 

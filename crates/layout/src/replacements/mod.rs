@@ -16,6 +16,7 @@ mod premises;
 mod stored;
 
 use std::borrow::Cow;
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
@@ -88,9 +89,11 @@ pub struct Reserve {
 }
 
 impl Reserve {
-    fn add(&mut self, mut old: Reserved) {
-        let removals = std::mem::take(&mut old.removals);
-        self.replaced.entry(old.record.id).or_insert(old).removals.extend(removals);
+    fn add(&mut self, old: Reserved) {
+        match self.replaced.entry(old.record.id) {
+            Entry::Vacant(entry) => _ = entry.insert(old),
+            Entry::Occupied(entry) => entry.into_mut().removals.extend(old.removals),
+        }
     }
 
     /// Lets go of a constraint or a check that is gone for good.
