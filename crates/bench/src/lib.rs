@@ -3,6 +3,7 @@
 pub mod behind;
 pub mod heavy;
 pub mod sites;
+pub mod turns;
 
 use std::fmt::Display;
 use std::time::Duration;
@@ -15,6 +16,8 @@ use rustix::time::{ClockId, clock_gettime};
 
 /// What the writer of an import is drawn from.
 pub const IMPORTER: u64 = u64::MAX;
+/// A larger file is too much for one edit.
+const LOAD_REQUESTS: usize = 1_500_000;
 
 /// Accepts the definitions so far, as the arbiter would.
 pub fn accept(layout: &mut Layout) {
@@ -26,7 +29,11 @@ pub fn accept(layout: &mut Layout) {
 pub fn open(lines: impl Iterator<Item: Display>) -> Result<Layout> {
     let file: String = lines.map(|line| format!("{line}\n")).collect();
     let mut layout = Layout::new();
-    layout.author(Writer::from_random(IMPORTER), 1, &Request::Batch(read_layout(file.as_bytes())?.edits))?;
+    let mut requests = read_layout(file.as_bytes())?.edits.into_iter().peekable();
+    while requests.peek().is_some() {
+        let load = Request::Batch(requests.by_ref().take(LOAD_REQUESTS).collect());
+        layout.author(Writer::from_random(IMPORTER), 1, &load)?;
+    }
     accept(&mut layout);
     Ok(Layout::load(&layout.snapshot())?)
 }

@@ -156,7 +156,11 @@ impl Connection {
         if !live && !matches!(message, ToCopy::Heartbeat { .. }) {
             self.progress_us = now_us;
         }
-        self.own.inbox.push(message);
+        match (self.own.inbox.last_mut(), message) {
+            // A copy that is behind then fetches ahead for more edits at a time.
+            (Some(ToCopy::Feed(waiting)), ToCopy::Feed(items)) if live => waiting.extend(items),
+            (_, message) => self.own.inbox.push(message),
+        }
         Ok(server_us)
     }
 

@@ -10,13 +10,6 @@ use crate::verdicts::{Definition, EarlyEnd};
 use crate::writers::Progress;
 use crate::{CarriedKeep, Edit, Id, Layout, Op, Priority, Ref, WrittenBy};
 
-/// With fewer writes, too few waits for memory overlap to pay for reading everything twice.
-const ANTICIPATE_FROM_WRITES: usize = 8;
-/// What more would fetch does not stay in the cache.
-const ANTICIPATED_EDITS: usize = 256;
-/// Of each edit. A step of a drag has no more.
-const ANTICIPATED_OPS: usize = 4;
-
 /// A larger edit fetches for so many of its ops at a time, as it is applied.
 pub const FETCHED_OPS: usize = 64;
 
@@ -78,31 +71,6 @@ impl Layout {
         });
         self.keep_in_reserve(replaced);
         self.release_templates(context);
-    }
-
-    /// Makes it quicker to apply and solve some edits next, when the layout is not in the processor's cache.
-    /// It changes nothing, and gains most for a few dozen edits.
-    pub fn anticipate<'a>(&self, edits: impl Iterator<Item = &'a Edit>) {
-        let small = edits.take(ANTICIPATED_EDITS).filter(|edit| edit.ops.len() < ANTICIPATE_FROM_WRITES);
-        let ops =
-            small.flat_map(|edit| edit.ops.iter().take(ANTICIPATED_OPS).map(|op| (edit.priority(), op)));
-        let ops = Vec::from_iter(ops.filter(|(_, op)| matches!(op, Op::Write { .. })));
-        if ops.len() >= ANTICIPATE_FROM_WRITES {
-            self.solver.anticipate(&self.written_by(ops.into_iter()));
-        }
-    }
-
-    /// The attributes that some ops write, each given with its edit. Each step is taken for all, so that their waits overlap.
-    fn written_by<'a>(&self, ops: impl Iterator<Item = (Priority, &'a Op)>) -> SmallVec<[Attr; FETCHED_OPS]> {
-        let mut shapes = SmallVec::<[_; FETCHED_OPS]>::new();
-        for (edit, op) in ops {
-            if let Op::Write { shape, field, .. } = op
-                && let Some(shape) = self.shapes.find(shape.resolve(edit))
-            {
-                shapes.push((shape, field));
-            }
-        }
-        shapes.iter().filter_map(|&(shape, field)| self.attr(shape, field)).collect()
     }
 
     /// A writer's times rise with its numbers, which is what makes identities unique. After a fork they need not, and a clone

@@ -169,6 +169,7 @@ impl<const HASH_ALL: bool> Identities<HASH_ALL> {
     #[inline]
     pub fn guess(&self, ids: impl Iterator<Item = Id>) -> Guesses {
         let hashes = SmallVec::<[u64; FETCHED_OPS]>::from_iter(ids.map(hash_of));
+        hashes.iter().for_each(|&hash| self.index.ask(hash));
         hashes.iter().filter_map(|&hash| self.index.table(hash).iter_hash(hash).next().copied()).collect()
     }
 

@@ -125,6 +125,13 @@ impl Shapes {
         slot < self.slab.slots() && self.slab[slot].tag != NONE && self.id(slot) == id
     }
 
+    /// Makes it quicker to find some scattered identities next.
+    pub fn fetch(&self, ids: impl Iterator<Item = Id>) {
+        let slots = self.registry.guess(ids);
+        slots.iter().for_each(|&slot| loft_solver::ask(&self.slab[slot]));
+        slots.iter().for_each(|&slot| self.ids.ask(self.slab[slot].id));
+    }
+
     /// Finds up to 64 identities, one step for all at a time, so that their waits for memory overlap.
     pub fn find_all(&self, landmarks: &mut Landmarks, ids: &[Id], slots: &mut [Option<u32>]) {
         let mut sum = 0;

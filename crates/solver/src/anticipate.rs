@@ -1,9 +1,14 @@
 //! Fetching into the cache what some writes are about to need.
 //!
-//! One write reads a chain of about ten places, each found from the last. On a core that copies share, each is a
-//! wait for memory. Taking one step of many writes' chains at a time lets those waits overlap. Nothing is changed.
+//! One write reads a chain of about twenty places, each found from the last. On a core that copies share, each is a
+//! wait for memory. So one step of many chains is taken at a time: it reads what the last has [asked](ask) for, and asks
+//! for what that leads to. A step that branched on a place which nobody had asked for would wait for each in turn.
+//!
+//! Nothing is changed.
 
 use std::hint::black_box;
+
+use smallvec::SmallVec;
 
 use crate::slab::NONE;
 use crate::{Attr, Solver};
@@ -14,15 +19,26 @@ const MOST_PORTS: usize = 6;
 /// So many chains are followed together.
 pub(crate) const FETCHED: usize = 64;
 
+/// Where each of many chains has got to.
+type Chains<T> = SmallVec<[T; 2 * FETCHED]>;
+
+/// Asks for the start of an item to be brought into the cache, and does not wait for it.
+#[inline(always)]
+pub fn ask<T>(item: &T) {
+    prefetch_index::prefetch_index(std::slice::from_ref(item), 0);
+}
+
 /// One step of many chains.
 #[inline(always)]
-fn step<T: Copy, U, I: IntoIterator<Item = U>>(from: &[T], onward: impl Fn(T) -> I) -> Vec<U> {
-    let mut next = Vec::with_capacity(2 * from.len());
-    from.iter().for_each(|&item| onward(item).into_iter().for_each(|found| next.push(found)));
+fn step<T: Copy, U>(from: &[T], mut onward: impl FnMut(T) -> Option<U>) -> Chains<U> {
+    let mut next = Chains::new();
+    for found in from.iter().filter_map(|&item| onward(item)) {
+        next.push(found);
+    }
     next
 }
 
-/// The last step of many chains.
+/// The last step of many chains, which waits for them.
 #[inline(always)]
 fn fetch<T: Copy>(from: &[T], read: impl Fn(T) -> u32) {
     black_box(from.iter().fold(0, |sum, &item| sum ^ read(item)));
@@ -33,25 +49,30 @@ fn some(handle: u32) -> Option<u32> {
 }
 
 impl Solver {
-    /// Makes writes to these attributes, and the solve after them, quicker if they follow soon.
-    pub fn anticipate(&self, attrs: &[Attr]) {
-        let (graph, bodies) = (&self.graph, &self.bodies);
-        let nodes = step(attrs, |attr| self.node_of(attr));
-        fetch(attrs, |attr| self.written(attr).1.part());
-        let moved = self.fetch_nodes(&nodes);
-        fetch(&moved, |body| bodies.origin(body) as u32);
-        let mut ports = Vec::new();
-
-        let mut readers = step(attrs, |attr| {
-            self.node_of(attr).is_none().then(|| graph.attributes.first_term(attr)).and_then(some)
-        });
-        for _ in 0..MOST_PORTS {
-            ports.extend(readers.iter().map(|&term| graph.constraint_of(term)));
-            readers = step(&readers, |term| some(graph.terms[term].next));
+    /// Makes writes to these cells, and the solve after them, quicker if they follow soon.
+    pub fn anticipate(&self, cells: &[Attr]) {
+        let (graph, attributes) = (&self.graph, &self.graph.attributes);
+        cells.iter().for_each(|&cell| attributes.ask_cell(cell));
+        let (mut nodes, mut readers) = (Chains::new(), Chains::new());
+        for &cell in cells {
+            attributes.ask_write(cell);
+            match attributes.node(cell) {
+                Some(node) => nodes.push(self.ask_node(node)),
+                None => readers.extend(self.ask_term(attributes.first_term(cell))),
+            }
         }
-
-        let runs = step(&ports, |port| [(graph.constraints[port].first_term, graph.constraints[port].terms)]);
-        self.fetch_terms(&runs);
+        let (bodies, mut ports) = (self.ask_beyond_nodes(&nodes), Chains::new());
+        for _ in 0..MOST_PORTS {
+            readers = step(&readers, |term| {
+                let port = graph.constraint_of(term);
+                ask(&graph.constraints[port]);
+                ports.push(port);
+                self.ask_term(graph.terms[term].next)
+            });
+        }
+        cells.iter().for_each(|&cell| attributes.ask_origin(cell));
+        bodies.iter().for_each(|&body| self.bodies.lines.slots.ask(self.bodies.slab[body].slot));
+        self.fetch_terms(&ports);
     }
 
     /// Fetches some nodes, with their wishes.
@@ -64,28 +85,51 @@ impl Solver {
 
     /// Fetches what gives some bodies' entries their values: a wish, or a driver and its inputs.
     pub(crate) fn fetch_entries(&self, bodies: &[u32]) {
-        let (graph, bodies) =
-            (&self.graph, step(bodies, |body| Some(&self.bodies.slab[body]).filter(|it| it.dirty)));
+        let bodies = step(bodies, |body| Some(&self.bodies.slab[body]).filter(|it| it.dirty));
+        let drivers = step(&bodies, |body| some(body.driver).inspect(|&it| ask(&self.graph.constraints[it])));
         self.fetch_wishes_of(bodies.iter().map(|body| body.entry));
-        let drivers = step(&bodies, |body| some(body.driver).map(|it| &graph.constraints[it]));
-        let runs = step(&drivers, |driver| [(driver.first_term, driver.terms)]);
-        fetch(&runs, |(first, _)| graph.terms[first].target);
-        self.fetch_terms(&runs);
+        self.fetch_terms(&drivers);
     }
 
-    /// Fetches some runs of terms, with their nodes.
-    fn fetch_terms(&self, runs: &[(u32, u8)]) {
-        let terms =
-            step(runs, |(first, count)| (first..first + u32::from(count)).map(|it| &self.graph.terms[it]));
-        let nodes = step(&terms, |term| term.read().map_or(Some(term.target), |attr| self.node_of(attr)));
-        self.fetch_nodes(&nodes);
+    /// Fetches some constraints' terms, with their nodes and bodies.
+    fn fetch_terms(&self, constraints: &[u32]) {
+        let graph = &self.graph;
+        let mut terms = Chains::new();
+        for stored in constraints.iter().map(|&it| &graph.constraints[it]) {
+            stored.leading(stored.terms).for_each(|term| terms.push(&graph.terms[term]));
+        }
+        terms.iter().for_each(|&term| ask(term));
+        for term in &terms {
+            match term.read() {
+                Some(cell) => graph.attributes.ask_cell(cell),
+                None => _ = self.ask_node(term.target),
+            }
+        }
+        let nodes = step(&terms, |term| match term.read() {
+            Some(cell) => graph.attributes.node(cell).map(|node| self.ask_node(node)),
+            None => Some(term.target),
+        });
+        self.ask_beyond_nodes(&nodes);
     }
 
-    /// Fetches some nodes, with their parts and bodies, and returns the bodies.
-    fn fetch_nodes(&self, nodes: &[u32]) -> Vec<u32> {
-        let bodies = step(nodes, |node| [self.graph.nodes[node].body]);
-        fetch(nodes, |node| self.group(node));
-        fetch(&bodies, |body| self.bodies.slab[body].base as u32 ^ u32::from(self.bodies.slab[body].dirty));
-        bodies
+    #[inline]
+    fn ask_node(&self, node: u32) -> u32 {
+        ask(&self.graph.nodes[node]);
+        node
+    }
+
+    #[inline]
+    fn ask_term(&self, term: u32) -> Option<u32> {
+        some(term).inspect(|&term| self.graph.terms.ask_with_run(term))
+    }
+
+    /// Asks for some nodes' parts and bodies, and returns the bodies.
+    fn ask_beyond_nodes(&self, nodes: &[u32]) -> Chains<u32> {
+        step(nodes, |node| {
+            let node = &self.graph.nodes[node];
+            ask(&self.groups.parts.slab[node.part]);
+            ask(&self.bodies.slab[node.body]);
+            Some(node.body)
+        })
     }
 }

@@ -172,6 +172,29 @@ impl Attributes {
         ((cell.word as i32).into(), made.with_part(made.part() + self.cells.place_in_run(attr.0)))
     }
 
+    /// The first of three steps that [ask](crate::ask) for a cell and its write.
+    #[inline]
+    pub fn ask_cell(&self, cell: Attr) {
+        crate::ask(&self.cells[cell.0]);
+    }
+
+    #[inline]
+    pub fn ask_write(&self, cell: Attr) {
+        let Cell { word, link } = self.cells[cell.0];
+        if link & HAS_WRITE != 0 {
+            crate::ask(&self.writes[word & HANDLE])
+        } else {
+            self.cells.ask_run(cell.0)
+        }
+    }
+
+    #[inline]
+    pub fn ask_origin(&self, cell: Attr) {
+        if self.cells[cell.0].link & HAS_WRITE == 0 {
+            crate::ask(&self.origins[self.cells.run_of(cell.0)]);
+        }
+    }
+
     #[inline]
     pub fn store_write(&mut self, attr: Attr, write: (i64, Priority)) {
         let cell = &mut self.cells[attr.0];

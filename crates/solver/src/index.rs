@@ -40,6 +40,13 @@ impl Index {
         &self.0[self.number_of(hash)]
     }
 
+    /// [Asks](crate::ask) for the place at which a search for a hash starts.
+    #[inline]
+    pub fn ask(&self, hash: u64) {
+        let table = self.table(hash);
+        crate::ask(table.get_bucket(hash as usize & (table.num_buckets() - 1)).unwrap_or(&0));
+    }
+
     #[inline]
     fn table_to_fill(&mut self, hash: u64, hash_of: impl Fn(&u32) -> u64) -> &mut HashTable<u32> {
         if matches!(&self.0[..], [only] if only.len() >= MOST_UNDIVIDED) {

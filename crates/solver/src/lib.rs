@@ -96,6 +96,7 @@ mod walk_tests;
 mod wide;
 
 pub use abandon::Ties;
+pub use anticipate::ask;
 pub use attributes::{Attr, Keep};
 pub use batches::{in_batches, try_in_batches};
 pub use blame::{Bond, Clash, ClashKind, Naming};

@@ -78,6 +78,19 @@ impl<T> Runs<T> {
         self.pages[slot / PAGE_SLOTS].runs_before + self.starts_up_to(slot).count_ones() - 1
     }
 
+    /// [Asks](crate::ask) for what says which run a slot is in.
+    #[inline]
+    pub fn ask_run(&self, slot: u32) {
+        crate::ask(&self.pages[slot / PAGE_SLOTS]);
+    }
+
+    /// For that, and for its item.
+    #[inline]
+    pub fn ask_with_run(&self, slot: u32) {
+        self.ask_run(slot);
+        crate::ask(&self.items[slot]);
+    }
+
     /// How many slots of its run come before a slot.
     #[inline]
     pub fn place_in_run(&self, slot: u32) -> u32 {

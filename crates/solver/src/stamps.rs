@@ -46,6 +46,12 @@ impl Stamps {
         }
     }
 
+    /// [Asks](crate::ask) for a stamp's priority.
+    #[inline]
+    pub fn ask(&self, stamp: Stamp) {
+        crate::ask(&self.entries[stamp.0 >> OP_BITS].0);
+    }
+
     /// A stamp's priority.
     #[inline]
     pub fn get(&self, stamp: Stamp) -> Priority {

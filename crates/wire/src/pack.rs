@@ -98,7 +98,8 @@ impl Packer {
 #[derive(Clone, Debug, Default)]
 pub struct Unpacker {
     streams: Vec<Position>,
-    edits: Vec<Vec<u8>>,
+    /// Each has room for the longest, so that changing one waits for no memory.
+    edits: Vec<[u8; u8::MAX as usize + 1]>,
     /// Where the next edits go, so that many share one allocation.
     room: BytesMut,
 }
@@ -164,29 +165,27 @@ impl Unpacker {
             (0..count).try_for_each(|_| self.read_edit(input).map(drop))?;
             return Some(FeedItem::Batch { stream, seq, edits: Vec::new() });
         }
-        let edits = (0..count).map(|_| self.edit(input)).collect::<Option<_>>()?;
+        let mut edits = Vec::with_capacity(count.min(input.len()));
+        (0..count).try_for_each(|_| self.edit(input).map(|edit| edits.push(edit)))?;
         Some(FeedItem::Batch { stream, seq, edits })
     }
 
-    /// Reads an edit into the table, and returns its slot.
-    fn read_edit(&mut self, input: &mut &[u8]) -> Option<usize> {
+    /// Reads an edit into the table, and returns its slot and its length.
+    fn read_edit(&mut self, input: &mut &[u8]) -> Option<(usize, usize)> {
         let (slot, length): (usize, u8) = take(input)?;
         if slot == self.edits.len() && slot < MAX_EDIT_SLOTS {
-            self.edits.push(Vec::new());
+            self.edits.push([0; _]);
         }
-        let edit = self.edits.get_mut(slot)?;
-        edit.resize(length.into(), 0);
-        take_runs(input, edit)?;
-        Some(slot)
+        take_runs(input, &mut self.edits.get_mut(slot)?[..length.into()])?;
+        Some((slot, length.into()))
     }
 
     fn edit(&mut self, input: &mut &[u8]) -> Option<Bytes> {
-        let slot = self.read_edit(input)?;
-        let edit = &self.edits[slot];
-        if self.room.capacity() < edit.len() {
+        let (slot, length) = self.read_edit(input)?;
+        if self.room.capacity() < length {
             self.room.reserve(ROOM_BYTES);
         }
-        self.room.extend_from_slice(edit);
+        self.room.extend_from_slice(&self.edits[slot][..length]);
         Some(self.room.split().freeze())
     }
 }

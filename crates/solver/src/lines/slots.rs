@@ -62,6 +62,13 @@ impl Slots {
         self.distances[slot as usize]
     }
 
+    /// [Asks](crate::ask) for a slot.
+    #[inline]
+    pub fn ask(&self, slot: u32) {
+        crate::ask(&self.distances[slot as usize]);
+        crate::ask(&self.slots[slot as usize]);
+    }
+
     #[inline]
     pub fn nodes(&mut self, slot: u32) -> &mut u32 {
         &mut self.slots[slot as usize].nodes
