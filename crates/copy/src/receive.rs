@@ -21,8 +21,8 @@ use crate::twins::{PARTING_SYNC, Parting};
 use crate::wait::Phase;
 use crate::{Event, LocalCopy};
 
-/// So many items are decoded together, so that the layout can fetch what they need from memory at once.
-const ITEMS_READ_AHEAD: usize = 32;
+/// The layout fetches what so many edits need from memory at once. They may be of several batches, or a part of one.
+const EDITS_READ_AHEAD: usize = 64;
 
 /// A layout that is being rebuilt from a snapshot.
 pub(crate) struct Reload {
@@ -231,12 +231,19 @@ impl LocalCopy {
     }
 
     pub(crate) fn merge_feed(&mut self, now_us: u64, items: &[FeedItem]) -> Result<(), Failure> {
-        items.chunks(ITEMS_READ_AHEAD).try_for_each(|items| self.feed_all(now_us, items))
+        let size = |item: &FeedItem| if let FeedItem::Batch { edits, .. } = item { edits.len() } else { 1 };
+        let mut count = 0;
+        let together = |last: &FeedItem, next: &FeedItem| {
+            let fits = count + size(last) + size(next) <= EDITS_READ_AHEAD;
+            count = if fits { count + size(last) } else { 0 };
+            fits
+        };
+        items.chunk_by(together).try_for_each(|items| self.feed_all(now_us, items))
     }
 
     fn feed_all(&mut self, now_us: u64, items: &[FeedItem]) -> Result<(), Failure> {
         let edits: Vec<_> = items.iter().map(edits_in).collect();
-        self.layout.anticipate(edits.iter().flatten().flatten());
+        self.layout.anticipate(edits.iter().flatten().flatten().take(EDITS_READ_AHEAD));
         items.iter().zip(edits).try_for_each(|(item, edits)| self.feed(now_us, item, edits?))
     }
 
@@ -450,7 +457,12 @@ pub(crate) fn merge<'a>(
 ) -> Result<(), Failure> {
     match item {
         FeedItem::Batch { edits: encoded, .. } => {
-            for (bytes, edit) in encoded.iter().zip(edits) {
+            let mut edits = edits.into_iter();
+            for (place, bytes) in encoded.iter().enumerate() {
+                if place > 0 && place.is_multiple_of(EDITS_READ_AHEAD) {
+                    layout.anticipate(edits.as_slice().iter().take(EDITS_READ_AHEAD));
+                }
+                let Some(edit) = edits.next() else { break };
                 let (writer, seq) = (edit.writer, edit.seq);
                 let fresh = match &mut running {
                     Some((inbox, frames)) => {
