@@ -1,8 +1,9 @@
 //! A change in words, the same in every interface.
 
-use loft_layout::{Role, Subject};
+use loft_layout::{Field, Role, Subject};
 
 use crate::Summary;
+use crate::take_back::goes_by_distance;
 
 impl Summary {
     /// What it did, to follow its author's name: "moved V1 and 30,569 more".
@@ -14,8 +15,15 @@ impl Summary {
         // A text grows about its centre to hold its label.
         let is_relabelling = self.attributes.iter().any(|it| it == "label")
             && (1..=self.subjects.len()).contains(&self.altered);
-        let altered =
-            if self.moved > 0 && !is_relabelling { ("moved", self.moved) } else { (&*set, self.altered) };
+        // A bore counts as a size, but nobody calls another bore a move.
+        let is_place = |name: &String| goes_by_distance(&Field::named(name, false));
+        let sets_bores =
+            self.attributes.iter().any(|it| it == "bore") && !self.attributes.iter().any(is_place);
+        let altered = if self.moved > 0 && !is_relabelling && !sets_bores {
+            ("moved", self.moved)
+        } else {
+            (&*set, self.altered)
+        };
         let mut names = &self.subjects[..];
         let mut parts = Vec::from_iter(self.freezes.iter().map(|(deed, name)| match deed {
             Subject::Thaw => format!("thawed {name}"),
@@ -86,6 +94,16 @@ mod tests {
                 Summary { deleted: 1, moved: 1, removed: 2, ..of_v1.clone() },
                 Role::Do,
                 "deleted V1; moved 1 shape; removed 2 rules",
+            ),
+            (
+                Summary {
+                    moved: 1,
+                    altered: 3,
+                    attributes: ["bore", "part"].map(Into::into).into(),
+                    ..of_v1.clone()
+                },
+                Role::Do,
+                "set bore, part of V1 and 2 more",
             ),
             (Summary { defined: 1, ..of_v1 }, Role::Do, "added 1 rule on V1"),
         ];

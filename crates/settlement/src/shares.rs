@@ -184,6 +184,12 @@ impl Sharing {
         }
     }
 
+    /// An attribute's slot just before an overdue edit ended a constraint that could adjust it, if that is remembered.
+    pub fn slot_before(&self, edit: Priority, place: &Place) -> Option<Option<Slot>> {
+        let ending = self.endings.get(place)?.iter().find(|it| it.order[0].with_part(0) == edit)?;
+        ending.terms.iter().zip(&ending.slots).find(|it| it.0 == place).map(|it| it.1.clone())
+    }
+
     /// What takes each gesture back upstream of a constraint, the oldest first, if there is work left for that.
     fn steps_behind(&mut self, layout: &Layout, con: Con) -> Option<Steps> {
         let (raw, solver) = (layout.raw(), layout.raw().solver());

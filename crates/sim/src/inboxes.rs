@@ -7,12 +7,13 @@ use loft_layout::{Layout, Op, Request};
 use loft_record::{Inbox, OpenEntry};
 use loft_server::Lane;
 use loft_settlement::lost::{Key, Work};
-use loft_wire::{Author, Claims, Decoder, FromRelay, Role, ToCopy, ToRelay, ToServer};
+use loft_wire::{Author, Claims, Decoder, FromRelay, Level, Role, ToCopy, ToRelay, ToServer};
 
 use crate::checks::claims::Placed;
-use crate::checks::{Check, Checked, ensure, inbox};
+use crate::checks::{Check, Checked, activity, ensure, inbox};
 use crate::connections::Direction;
 use crate::dice::Topic;
+use crate::history::Ruled;
 use crate::twins::count_marks;
 use crate::world::{Event, World};
 
@@ -111,6 +112,21 @@ impl World<'_> {
         });
         let is_gone = |name: &String| count_marks(at_rest, name) == 0;
         inboxes.iter().flat_map(Inbox::entries).filter_map(name).chain(dismissed.filter(is_gone)).collect()
+    }
+
+    /// Before level 9 the record's steps did not add up.
+    pub fn check_activity(&mut self) -> Checked {
+        let is_old = |it: &Ruled| it.decision.cut.as_ref().is_some_and(|it| it.level < Level::ROWS_IN_TURN);
+        if self.history.rulings.iter().any(is_old) {
+            return Ok(());
+        }
+        let (server, (reply, answer)) = (self.present()[0], std::sync::mpsc::channel());
+        let process = self.machines[server].process.as_mut().expect("at rest, every server runs");
+        let worker = &mut process.workers[Lane::Trailing as usize];
+        worker.when_settled(0, move |layout, _, _| _ = reply.send(layout.clone()));
+        let (record, mut stacks) = worker.record().expect("this lane has it");
+        let settled = answer.try_recv().expect("at rest, it is between two cuts");
+        activity::adds_up(settled, &record.changes(), &mut stacks, &mut self.tally)
     }
 
     pub fn check_inboxes(&mut self, placed: &Placed, twins: Twins, at_rest: &Layout) -> Checked {

@@ -29,6 +29,8 @@ impl Level {
     pub const CLOSED_SETS: Self = Self(9);
     /// The first at which a cut counts what solving texts costs, as it divides a keep among overdue gestures.
     pub const COSTLY_TEXTS: Self = Self(9);
+    /// The first at which a cut gives the rows that shorter cuts would for removals and winners, and tells restores from other writes.
+    pub const ROWS_IN_TURN: Self = Self(9);
     /// The first at which a freeze keeps how its pipes are cut.
     pub const KEPT_CUTS: Self = Self(9);
     /// The first at which a cut notes in the settled layout what its belated edits leave in doubt.

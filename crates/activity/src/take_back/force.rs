@@ -4,6 +4,8 @@
 //! moved a value by is its **own** distance. A move is **in force** unless one that is in force has reversed it. So a value is
 //! the sum of the own distances that are in force, and what is left of a change is what that sum would lack without it.
 //!
+//! Lost work that is brought back is the move that it was, and so reverses those that came after that.
+//!
 //! A take-back or an undo reverses its change only if the value shows that. One that fell short is a further move of that change.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -89,7 +91,8 @@ impl<'a> Ledger<'a> {
 
     /// The changes that a step may be meant to reverse, the likeliest first. An undo does not say.
     fn candidates(&self, step: &Move) -> Vec<ChangeId> {
-        if let Some(&target) = self.targets.get(&step.change) {
+        let meant = [Some(step.change), step.restores.map(ChangeId)];
+        if let Some(&target) = meant.iter().flatten().find_map(|it| self.targets.get(it)) {
             return vec![target];
         } else if !matches!(step.role, Role::Undo | Role::Redo) {
             return Vec::new();
@@ -118,6 +121,10 @@ impl<'a> Ledger<'a> {
     /// The moves that another has reversed without meaning to.
     fn unseen_by(&self, step: &Move, distance: i64) -> Vec<usize> {
         let (entries, is_frame) = (&self.entries, step.edit != step.change.0);
+        if let Some(restored) = step.restores {
+            let has_overridden = |it: &Entry| it.step.edit > restored && it.is_undone_by(step, distance);
+            return (0..entries.len()).filter(|&at| has_overridden(&entries[at])).collect();
+        }
         let seen = match step.from {
             From::Found if !is_frame => return Vec::new(),
             From::Found => entries.len(),

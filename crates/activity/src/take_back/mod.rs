@@ -21,6 +21,7 @@ use self::fates::Fates;
 use self::inverse::{Gathering, Inverse};
 use self::since::{Sequel, Since};
 use self::things::Things;
+pub(crate) use self::values::goes_by_distance;
 use self::values::{Courses, courses};
 use crate::catalogue::Subject;
 use crate::rewind::is_first;

@@ -155,6 +155,7 @@ impl<'a> Since<'a> {
         if let Some(Intent::TakeBack(change)) = row.intent {
             later.takes_back = Some(ChangeId(change));
         }
+        rewind.need(row.restores().map(|it| Subject::edit(it.with_part(0))));
         // What a thaw writes is nobody's choice.
         if self.watched.is_empty() || row.only_thaws() {
             return rewind.pass(step.clone());

@@ -26,6 +26,8 @@ pub(super) struct Move {
     /// The watched positions and sizes that it wrote.
     pub written: Vec<usize>,
     pub from: From,
+    /// The edit whose lost work it brought back, if it did.
+    pub restores: Option<Priority>,
 }
 
 /// The layout that a step was worked out from.
@@ -118,7 +120,9 @@ impl Trail {
             }
         }));
         let (number, from) = (step.number, stray.map_or(From::Found, |_| From::Elsewhere));
-        self.moves.push(Move { number, change, edit: row.edit, role: row.role, distances, written, from });
+        let (edit, role, restores) = (row.edit, row.role, row.restores().map(|it| it.with_part(0)));
+        self.is_contested |= restores.is_some();
+        self.moves.push(Move { number, change, edit, role, distances, written, from, restores });
     }
 
     /// Awaits all that tells what the step just noted has reversed: its outset, and the change that it takes back. Returns that.

@@ -2,6 +2,7 @@
 
 use loft_difference::{Aim, Kept, attribute_of, value_of};
 use loft_layout::{Field, Id, Layout, Priority, ShapeView, Value};
+use loft_piping::{HEIGHTS, OFFSETS, SEAT};
 use rustc_hash::FxHashMap;
 
 use super::rounding::even_out;
@@ -48,9 +49,13 @@ pub(super) fn courses(
     courses
 }
 
-/// Only a position or a size is a sum of distances. Any other value is one that somebody chose.
-pub(super) fn goes_by_distance(field: &Field) -> bool {
-    crate::effect::is_length(field) && *field != Field::Bore
+/// Only a position or a size is a sum of distances. A height is a position, and so is a place on another shape. Any other value is
+/// one that somebody chose.
+pub(crate) fn goes_by_distance(field: &Field) -> bool {
+    match field {
+        Field::Number(name) => [&HEIGHTS[..], &OFFSETS, &[SEAT]].iter().any(|it| it.contains(&&**name)),
+        _ => crate::effect::is_length(field) && *field != Field::Bore,
+    }
 }
 
 fn course(

@@ -400,3 +400,63 @@ fn a_take_back_asks_before_it_reverses_a_move_that_may_be_shared() {
         assert_eq!(plan.questions.len(), usize::from(asks), "{plan:?}");
     }
 }
+
+/// Laptops move and untie, each on what it had. All of it arrives in one cut, or else edit by edit in the order of their times.
+#[test]
+fn offline_edits_that_arrive_together_are_named_for_what_they_do_one_by_one() {
+    let shapes = ["A", "B", "S1", "S2", "S3"];
+    for seed in seeds(300) {
+        let [together, apart] = [true, false].map(|is_together| {
+            let (mut random, mut yard) = (ChaCha8Rng::seed_from_u64(seed), with_row("B.x", 3));
+            let (mut laptops, mut edits) = ([0; 3].map(|_| yard.live.clone()), Vec::new());
+            for _ in 0..random.random_range(2..7) {
+                let (who, number) = (random.random_range(0..3), random.random_range(1..1_000));
+                let json = match random.random_bool(0.4) {
+                    true => format!(
+                        r#"{{"op":"remove","constraint":"{}"}}"#,
+                        ["c", "s1", "s2", "s3"].choose(&mut random).unwrap()
+                    ),
+                    false => {
+                        let attribute = ["A.x", "A.w", "B.x", "S2.x", "S3.x"].choose(&mut random).unwrap();
+                        format!(r#"{{"op":"set","values":{{"{attribute}":{number}}}}}"#)
+                    }
+                };
+                let made = laptops[who].author(
+                    Writer::from_random(10 + who as u64),
+                    yard.tick(),
+                    &parse_edit(&json).unwrap(),
+                );
+                edits.extend(made.map(|it| it.edit));
+            }
+            yard.play(1, r#"{"op":"set","values":{"A.y":7}}"#);
+            let changes = Vec::from_iter(edits.iter().map(|it| ChangeId(it.priority())));
+            for edit in edits {
+                yard.take(edit);
+                (!is_together).then(|| yard.cut());
+            }
+            yard.cut();
+            Vec::from_iter(changes.into_iter().map(|change| shapes.map(|it| yard.distance(change, it))))
+        });
+        assert_eq!(together, apart, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_move_that_arrives_with_the_removal_of_its_tie_is_taken_back_once() {
+    let mut yard = two_boxes();
+    let edits = [(10, r#"{"op":"move","shapes":["A"],"dx":1000}"#), (11, REMOVE)].map(|(writer, json)| {
+        yard.live
+            .clone()
+            .author(Writer::from_random(writer), yard.tick(), &parse_edit(json).unwrap())
+            .unwrap()
+            .edit
+    });
+    yard.play(1, r#"{"op":"set","values":{"A.y":7}}"#);
+    let changes = edits.each_ref().map(|it| ChangeId(it.priority()));
+    edits.into_iter().for_each(|edit| yard.take(edit));
+    yard.cut();
+    assert_eq!(changes.map(|it| yard.distance(it, "B")), [1_000, 0]);
+    let plan = yard.ask(|past| past.take_back(changes[0])).unwrap().plan(&yard.live, None, |_| String::new());
+    yard.edit(7, &Request::Batch(plan.requests)).unwrap();
+    assert_eq!(yard.live.get("B.x"), Some(Value::Number(150_000)));
+}

@@ -224,3 +224,53 @@ fn it_comes_back_as_it_was_frozen_with_a_question_if_it_went_otherwise() {
     yard.take_back(deletion, &[Doubt::Frozen]);
     assert_eq!((breaches(&yard), picture(&yard.live)), (vec![], frozen));
 }
+
+/// The edit that brings back an edit's write of A.x.
+fn restoring(edit: &Edit, x: i64) -> Request {
+    let (write, _) = edit.parts().find(|it| matches!(it.1, loft_layout::Op::Write { .. })).unwrap();
+    let close =
+        Request::Close { key: loft_layout::Key::Work(write), closing: loft_layout::Closing::Restored };
+    Request::Batch(vec![Request::Set { values: vec![("A.x".into(), Value::Number(x * 1_000))] }, close])
+}
+
+#[test]
+fn restoring_a_nudge_or_a_take_back_that_lost_puts_that_in_force() {
+    for (nudge_loses, loser_is_late) in [(true, false), (true, true), (false, false), (false, true)] {
+        let mut yard = two_boxes();
+        let change = yard.shift(2, "A", 40);
+        let mut requests = [(3, nudge("A", 1)), (7, Request::Batch(yard.plan(change).requests))];
+        requests.rotate_left(usize::from(!nudge_loses));
+        let mut edits = requests.map(|(writer, request)| {
+            let mut made =
+                yard.live.clone().author(Writer::from_random(writer), yard.tick(), &request).unwrap();
+            made.state_in_full();
+            made.edit
+        });
+        let restoration = restoring(&edits[0], if nudge_loses { 41 } else { 0 });
+        edits.rotate_left(usize::from(loser_is_late));
+        for edit in edits {
+            yard.take(edit);
+            yard.cut();
+        }
+        yard.edit(if nudge_loses { 3 } else { 7 }, &restoration).unwrap();
+        yard.cut();
+        let plan = yard.plan(change);
+        yard.carry_out(&plan);
+        assert_eq!(yard.xs(["A"]), [i64::from(nudge_loses)], "{nudge_loses} {loser_is_late}");
+    }
+}
+
+#[test]
+fn a_drag_of_a_fitting_or_a_label_and_a_lift_are_taken_back_under_a_nudge() {
+    for field in ["sits_at", "dx", "z"] {
+        let mut yard = two_boxes();
+        yard.play(1, &format!(r#"{{"op":"create","shape":"V","kind":"valve","{field}":100}}"#));
+        yard.play(1, &format!(r#"{{"op":"define","constraint":"v","eq":"V.x := A.x + V.{field}"}}"#));
+        let [drag, _] = [(2, 140), (3, 141)].map(|(writer, mm)| {
+            let set = Request::Set { values: vec![(format!("V.{field}"), Value::Number(mm * 1_000))] };
+            yard.edit(writer, &set.into_shift()).inspect(|_| yard.cut()).unwrap()
+        });
+        yard.take_back(drag, &[]);
+        assert_eq!(yard.xs(["V"]), [101], "{field}");
+    }
+}

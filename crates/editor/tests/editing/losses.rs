@@ -300,3 +300,20 @@ fn a_gap_is_not_typed_over_a_bound_that_has_changed_meanwhile() {
         assert_eq!(enter(&mut ben, "60"), true);
     }
 }
+
+/// While a site is away, one cut has all that the others do.
+#[test]
+fn the_winner_is_whoever_first_displaced_a_write_however_long_the_cut() {
+    use crate::yard::{ANA, BEN, CY, Yard};
+    for (won_by, later_on) in [("A", "A"), ("B", "A"), ("A", "B")] {
+        let mut yard = Yard::new(&["B.x = A.x + 300"]);
+        yard.at(ANA).drag(&["A"], [10.0, 0.0]);
+        yard.at(BEN).drag(&[won_by], [20.0, 0.0]);
+        for who in [ANA, BEN] {
+            let edits = yard.desks[who].host.edits.clone();
+            yard.at(CY).receive(&edits);
+        }
+        yard.at(CY).drag(&[later_on], [30.0, 0.0]);
+        assert_eq!((yard.settled(["A.x"]), yard.told()), ([50.0], vec![[ANA, BEN]]), "{won_by} {later_on}");
+    }
+}

@@ -549,6 +549,7 @@ impl Settler {
                     self.trailing.record_as_at_level_6();
                 }
                 self.trailing.set_ruling(decision.number);
+                self.trailing.set_rows_as_in_0_6_0(cut.level < loft_wire::Level::ROWS_IN_TURN);
                 if cut.level < loft_wire::Level::PLAIN_UNDOS {
                     self.trailing.settle_as_at_level_7();
                 }

@@ -150,18 +150,24 @@ impl<'a> Ties<'a> {
     }
 }
 
-/// The entry for a write that does not show. Its winner is the colleague's wish that holds the attribute now, if one does.
+/// The entry for a write that does not show.
 pub(super) fn entry(layout: &mut Layout, id: Priority, write: &Write) -> Entry {
-    let ((identity, field), value) = (write.place.clone(), write.value.clone());
-    let wish = decider(layout, identity, &field).and_then(|attr| layout.raw_mut().taken_at(attr));
+    let ((identity, field), value, winner) =
+        (write.place.clone(), write.value.clone(), winner(layout, id, write));
+    Entry { id, work: Work::Write { shape: shape(layout, identity), field, value }, winner, sure: write.sure }
+}
+
+/// The colleague's wish that holds the attribute of such a write now, if one does.
+pub(super) fn winner(layout: &mut Layout, id: Priority, write: &Write) -> Option<Priority> {
+    let (identity, ref field) = write.place;
+    let wish = decider(layout, identity, field).and_then(|attr| layout.raw_mut().taken_at(attr));
     let reinstated = || {
-        let attribute = layout.raw().attribute_view(layout.raw().attr_of(identity, &field)?);
+        let attribute = layout.raw().attribute_view(layout.raw().attr_of(identity, field)?);
         let source = attribute.derivation().last().map_or(Some(attribute), |(_, input)| input)?;
         Some(source.reinstated()?.rank.lift)
     };
     let wish = wish.filter(|&it| loft_layout::takes_back(it)).and_then(|_| reinstated()).or(wish);
-    let winner = wish.filter(|wish| wish.time() > 0 && wish.writer() != id.writer());
-    Entry { id, work: Work::Write { shape: shape(layout, identity), field, value }, winner, sure: write.sure }
+    wish.filter(|wish| wish.time() > 0 && wish.writer() != id.writer())
 }
 
 #[cfg(test)]

@@ -3,6 +3,7 @@
 mod ending;
 mod rejudging;
 mod vacating;
+mod winners;
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -74,6 +75,9 @@ pub(crate) struct Recorder {
     pub lines: Lines,
     #[serde(skip)]
     pub namings: Namings,
+    /// Each cut states it.
+    #[serde(skip)]
+    pub is_before_level_9: bool,
 }
 
 /// What is gathered during a cut.
@@ -92,6 +96,7 @@ struct Cut {
     /// The size of the rows for what gestures have replaced.
     replaced_bytes: usize,
     rules: Rules,
+    winners: winners::Winners,
     /// The number of its ruling, unless it is only a forecast.
     ruling: Option<u64>,
     /// The same as `wrote` for the shapes that have others in their lines, by origin.
@@ -132,7 +137,8 @@ impl Recorder {
     /// One that goes on with its gestures, and watches none of its work.
     pub fn for_gestures(&self) -> Self {
         let aftermath = Aftermath { is_upgraded: self.aftermath.is_upgraded, ..Aftermath::default() };
-        Self { gestures: self.gestures.clone(), aftermath, ..Self::default() }
+        let is_before_level_9 = self.is_before_level_9;
+        Self { gestures: self.gestures.clone(), aftermath, is_before_level_9, ..Self::default() }
     }
 
     /// Takes in a rejection, before its constraint is dropped.
@@ -193,7 +199,14 @@ impl Recorder {
         is_overdue: bool,
         written: impl Fn(loft_solver::Attr) -> (i64, Priority),
     ) {
-        let row = self.gestures.row(layout, edit, is_overdue, self.cut.is_at_level_6(), written);
+        let row = self.gestures.row(
+            layout,
+            edit,
+            is_overdue,
+            [self.cut.is_at_level_6(), self.is_at_level_9()],
+            written,
+        );
+        let row = if self.is_at_level_9() { self.gestures.complete(row, edit) } else { row };
         if is_overdue && !self.cut.is_at_level_6() {
             let change = self.gestures.change_of_overdue(edit.priority()).filter(|_| self.divides_keeps());
             self.cut.causes.note(layout, edit, change);
@@ -213,6 +226,11 @@ impl Recorder {
 
     pub fn record_as_at_level_6(&mut self) {
         self.cut.rules = Rules::Level6;
+    }
+
+    /// Whether the cut in hand is.
+    pub fn is_at_level_9(&self) -> bool {
+        self.cut.rules == Rules::Level8 && !self.is_before_level_9
     }
 
     pub fn settle_as_at_level_7(&mut self) {
@@ -279,12 +297,20 @@ impl Recorder {
     pub fn note_replayed(
         &mut self,
         layout: &Layout,
-        Replayed { keeps, shares, .. }: &Replayed,
+        Replayed { keeps, sharing, .. }: &Replayed,
         severed: &mut Severed,
     ) {
-        let (shared, mut keeps) =
-            (super::shared_keeps::insert(&mut self.rows, &self.gestures, layout, shares), keeps.clone());
+        let (shared, mut keeps) = (
+            super::shared_keeps::insert(&mut self.rows, &self.gestures, layout, &sharing.shares),
+            keeps.clone(),
+        );
         keeps.retain(|place, _| !shared.contains(place));
+        self.gestures.leave_to_removals(layout, &mut keeps);
+        for row in &mut self.rows {
+            if let Row::Replaced(row) = row {
+                self.gestures.amend_removal(row, |edit, place| sharing.slot_before(edit, place));
+            }
+        }
         let causes = std::mem::take(&mut self.cut.causes).of(layout, &keeps, severed);
         let rows = self.gestures.rows_for_keeps(layout, &keeps, &causes, self.cut.is_at_level_6());
         self.rows.extend(rows.into_iter().map(|row| Row::Replaced(row.into())));

@@ -10,7 +10,8 @@ use std::sync::Arc;
 
 use loft_layout::raw::{CheckRecord, ConstraintRecord, RAISED, ShapeRecord, Slot, UNWRITTEN};
 use loft_layout::{
-    Edit, Field, Freeze, Id, Intent, Layout, Op, Priority, Role, Template, Value, Writer, WrittenBy,
+    Closing, Edit, Field, Freeze, Id, Intent, Key, Layout, Op, Priority, Role, Template, Value, Writer,
+    WrittenBy,
 };
 use loft_solver::Attr;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -67,6 +68,8 @@ enum Nature {
     OnlyThaws,
     /// It needs level 8.
     Joint,
+    /// It brings back this write and perhaps later ones, which were lost. That needs level 9.
+    Restores(Priority),
 }
 
 /// What was behind a curtain as that was raised.
@@ -129,6 +132,9 @@ pub(crate) struct Gestures {
     /// The same for its undos, at level 7.
     #[serde(skip)]
     undos: BTreeMap<Priority, (Priority, Role)>,
+    /// From level 9, the slots in the row of each edit that has ended constraints after an overdue edit, and in its turn.
+    #[serde(skip)]
+    removals: BTreeMap<Priority, Encoded<(Id, Field, Option<Slot>)>>,
 }
 
 impl Gestures {
@@ -150,7 +156,7 @@ impl Gestures {
         layout: &Layout,
         edit: &Edit,
         is_overdue: bool,
-        is_at_level_6: bool,
+        [is_at_level_6, is_at_level_9]: [bool; 2],
         written: impl Fn(Attr) -> (i64, Priority),
     ) -> Option<Replaced> {
         let (change, role, has_turned) = self.follow(edit);
@@ -226,7 +232,7 @@ impl Gestures {
             }
         }
         if !ended.is_empty() || edit.removals().next().is_some() {
-            row.note_passing_ties(layout, edit);
+            row.note_passing_ties(layout, edit, is_at_level_9);
         }
         let is_remark = |op: &Op| {
             matches!(
@@ -246,6 +252,71 @@ impl Gestures {
         let replaces_nothing =
             row.writes.is_empty() && row.keeps.is_empty() && row.thawed.is_empty() && ended.is_empty();
         (has_turned || row.made.is_some() || !replaces_nothing).then_some(row)
+    }
+
+    /// Adds to an edit's row what level 9 has. A take-back has one though it is outranked, since it may yet be restored.
+    pub fn complete(&mut self, row: Option<Replaced>, edit: &Edit) -> Option<Replaced> {
+        let here = edit.priority();
+        let outranked = || {
+            let &(change, role) = self.overdue.get(&here)?;
+            let takes_back =
+                |op: &Op| if let Op::Intent(it @ Intent::TakeBack(_)) = op { Some(*it) } else { None };
+            let intent = Some(edit.ops.iter().find_map(takes_back)?);
+            Some(Replaced { intent, ..Replaced::nothing(change, here, role) })
+        };
+        let row = row.or_else(outranked);
+        if !self.overdue.is_empty() {
+            drop(self.removals.split_off(&here));
+            self.removals.extend(
+                row.iter().filter(|it| !it.constraints.is_empty()).map(|it| (here, it.keeps.clone())),
+            );
+        }
+        let restored = |op: &Op| match *op {
+            Op::Close { key: Key::Work(write), closing: Closing::Restored } => Some(write),
+            _ => None,
+        };
+        row.map(|row| match edit.ops.iter().filter_map(restored).min() {
+            Some(write) => Replaced { nature: Nature::Restores(write), ..row },
+            None => row,
+        })
+    }
+
+    /// Leaves out the keeps of the cut's own removals. What led up to one has its ripple in its own rows, since the constraint
+    /// was still there. So the removal's row leads straight to the right keep.
+    pub fn leave_to_removals(&self, layout: &Layout, keeps: &mut BTreeMap<Place, Kept>) {
+        for (&edit, slots) in &self.removals {
+            for place in slots.iter().map(|(shape, field, _)| (shape, field)) {
+                let is_its = |new: &Kept| {
+                    [new, &notes::kept(layout, &place)]
+                        .into_iter()
+                        .flatten()
+                        .any(|it| it.0.lift.with_part(0) == edit)
+                };
+                if keeps.get(&place).is_some_and(is_its) {
+                    keeps.remove(&place);
+                }
+            }
+        }
+    }
+
+    /// A removal's row has its slots as earlier removals of the cut left them, by their authors' keeps. This gives it those that the
+    /// replay `found` instead.
+    pub fn amend_removal(
+        &self,
+        row: &mut Replaced,
+        found: impl Fn(Priority, &Place) -> Option<Option<Slot>>,
+    ) {
+        let is_of_this_cut = |slot: &Option<Slot>| {
+            let keep = slot.as_ref().and_then(|it| it.keep.as_ref());
+            keep.is_some_and(|it| self.removals.contains_key(&it.0.lift.with_part(0)))
+        };
+        let amended = |(shape, field, slot): (Id, Field, Option<Slot>)| {
+            let found = found(row.edit, &(shape, field.clone()));
+            (shape, field, found.filter(|it| is_of_this_cut(it) || is_of_this_cut(&slot)).unwrap_or(slot))
+        };
+        if self.removals.len() > 1 && self.removals.contains_key(&row.edit) {
+            row.keeps = row.keeps.iter().map(amended).collect();
+        }
     }
 
     /// The rows for the keeps that a cut's overdue edits and undos have changed, before the layout has those. A keep is put
@@ -291,7 +362,7 @@ impl Gestures {
     }
 
     pub fn end_cut(&mut self) {
-        (self.overdue, self.undos, self.firsts, self.retied) = Default::default();
+        (self.overdue, self.undos, self.firsts, self.retied, self.removals) = Default::default();
     }
 
     /// The first edit of the gesture that the edit in hand is part of.
@@ -363,6 +434,11 @@ impl Replaced {
         self.nature == Nature::Joint
     }
 
+    /// The earliest of the lost writes that it brought back, if it did.
+    pub fn restores(&self) -> Option<Priority> {
+        if let Nature::Restores(write) = self.nature { Some(write) } else { None }
+    }
+
     /// Identities, the newest first, among which are those of all that it made.
     pub fn made(&self) -> impl Iterator<Item = Id> + Clone {
         self.made.iter().flat_map(|span| {
@@ -387,8 +463,9 @@ impl Replaced {
         512 + 2 * crate::encoded::size_of_stored(self)
     }
 
-    /// Notes the keep slots that a constraint may set which has gone already, or which the edit both defines and takes away.
-    fn note_passing_ties(&mut self, layout: &Layout, edit: &Edit) {
+    /// Notes the keep slots that a constraint may set which the edit both defines and takes away, or before level 9 which has
+    /// gone already.
+    fn note_passing_ties(&mut self, layout: &Layout, edit: &Edit, is_at_level_9: bool) {
         let (removed, deleted) =
             (FxHashSet::from_iter(edit.removals()), FxHashSet::from_iter(edit.deletions().map(|it| it.1)));
         for (id, op) in edit.parts() {
@@ -406,7 +483,8 @@ impl Replaced {
                     }
                 }
                 Op::Remove { keep: Some(keep), constraint }
-                    if !layout.has_constraint(constraint.resolve(self.edit)) =>
+                    if !layout.has_constraint(constraint.resolve(self.edit))
+                        && (!is_at_level_9 || constraint.resolve(self.edit).with_part(0) == self.edit) =>
                 {
                     let shape = keep.shape.resolve(self.edit);
                     let slot = layout.raw().attr_of(shape, &keep.field).and_then(|it| layout.raw().slot(it));

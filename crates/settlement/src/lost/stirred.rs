@@ -22,6 +22,14 @@ pub(super) struct Stirred {
 impl Stirred {
     /// The open writes that a solved layout does not show, in order. Nothing else may take the layout's changes.
     pub fn fallen(&mut self, layout: &Layout, open: &Open) -> Vec<Priority> {
+        let fallen = self.fallen_since(layout, open);
+        let is_hidden = |it: &Write| !reading::shows(layout, it.place.0, &it.place.1, &it.value);
+        debug_assert_eq!(fallen.len(), open.unlisted().filter(|it| is_hidden(it)).count());
+        fallen
+    }
+
+    /// The same, but perhaps without those that it has given before, unless their shapes have been listed again.
+    pub fn fallen_since(&mut self, layout: &Layout, open: &Open) -> Vec<Priority> {
         let mut shapes = std::mem::take(&mut self.shapes);
         match layout.take_changes().filter(|_| self.listed <= MOST_SLACK * open.len()) {
             Some(changes) => {
@@ -50,8 +58,6 @@ impl Stirred {
             open.pick(shape, has_fallen, &mut fallen);
         }
         fallen.sort_unstable();
-        let is_hidden = |it: &Write| !reading::shows(layout, it.place.0, &it.place.1, &it.value);
-        debug_assert_eq!(fallen.len(), open.unlisted().filter(|it| is_hidden(it)).count());
         fallen
     }
 }

@@ -67,7 +67,7 @@ impl Stepper<'_, '_> {
         };
         let con = self.layout.raw_mut().redefined_by(context, [removal, definition]);
         let is_free = |con: &Con| self.layout.raw().constraints_given(name).all(|it| it == *con);
-        let Some(con) = con.filter(|it| is_free(it) && !matches!(self.rule, Rule::Carried)) else {
+        let Some(con) = con.filter(|it| is_free(it) && !matches!(self.rule, Rule::Carried { .. })) else {
             return false;
         };
         let (old, [at, id]) =

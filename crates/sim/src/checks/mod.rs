@@ -1,5 +1,6 @@
 //! The checkers, one a file. They judge from the [`History`](crate::history::History), not from what servers say.
 
+pub mod activity;
 pub mod bounded;
 pub mod claims;
 pub mod clocks;
@@ -38,6 +39,8 @@ pub enum Check {
     Settlement,
     /// Every server has the same record, and each inbox is what the rule for lost work calls for.
     Inbox,
+    /// A shape's listed changes add up to its movement.
+    Activity,
     /// An import shows whole or not at all, and leaves nothing if it stops.
     Imports,
     /// Nothing in an accepted freeze changes unless a breach is reported.

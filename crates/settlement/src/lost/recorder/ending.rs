@@ -23,6 +23,7 @@ impl Recorder {
         self.gestures.end_cut();
         let mut cut = std::mem::take(&mut self.cut);
         self.aftermath.is_upgraded = !cut.is_at_level_6();
+        self.stirred.shapes.extend(cut.winners.shapes());
         let fallen = self.stirred.fallen(layout, &self.open).into_iter();
         let mut lost = Vec::from_iter(fallen.filter_map(|at| Some((at, self.open.remove(at)?))));
         let on_lines = self.follow_lines(layout, &mut cut, &mut lost);
@@ -33,6 +34,7 @@ impl Recorder {
         });
         let untold = Vec::from_iter(untold).into_iter();
         let mut entries = Vec::from_iter(untold.map(|(at, write)| reading::entry(layout, *at, write)));
+        entries.iter_mut().for_each(|it| cut.winners.amend(it));
         for winner in entries.iter_mut().filter(|_| cut.rules == Rules::Level8).flat_map(|it| &mut it.winner)
         {
             *winner = layout.freeze_with(*winner).map_or(*winner, |it| loft_layout::pins_of(it.id()));
