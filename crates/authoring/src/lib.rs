@@ -36,7 +36,7 @@ pub use obstacles::obstacles;
 pub use old_slopes::{adjust_alike, restating_old_slopes};
 pub use relations::bounds::{anchor_of, formula_over, is_wanted, margin_of, wanted_by, wanted_for};
 pub use relations::levers::Levers;
-pub use relations::repairs::repairs_for;
+pub use relations::repairs::{repairs_for, repairs_of_bounds_on};
 pub use relations::{bounds_of, enforcer_of, keeper_of, may_imply_more, relating};
 pub use restore::{Fit, Refitter, Restoration, Restoring, free_id, numbered_id};
 pub use share::{Share, weight_of, weight_of_edit};

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use loft_authoring::{Fit, Refitter};
+use loft_authoring::{Authoring, Fit, Refitter, is_wanted, repairs_of_bounds_on};
 use loft_difference::{Doubt, Question, Trial, attribute_of, frozen_with, in_words, removal_of};
-use loft_layout::{Hold, Id, Layout, Piece, Request, Value, Writer, attribute_name};
+use loft_layout::{Hold, Id, Kept, Layout, Piece, Request, Value, Writer, attribute_name};
 
 use crate::ranks::Ranking;
 use crate::seen::Stamp;
@@ -42,6 +42,24 @@ pub(crate) fn lay_step(trial: &mut Trial, stamp: Stamp, step: &Step, notes: &mut
         lay_rankings(trial, due);
         if !step.joined.contains(&count) {
             since_us = next_time_us(&trial.layout);
+        }
+    }
+    repair_bounds(trial, step);
+}
+
+/// A step has the formula for the bounds that its author knew of. No server repairs a branch, so this does what one would.
+fn repair_bounds(trial: &mut Trial, step: &Step) {
+    let pieces = step.parts.iter().flat_map(|part| match part {
+        Part::Tie(pieces) | Part::Untie(pieces) if trial.layout.has_relations() => &pieces[..],
+        _ => &[],
+    });
+    let relations =
+        pieces.filter(|it| matches!(it.request(), Request::Check { rule, .. } if Kept::of(rule).is_some()));
+    let lines = BTreeSet::from_iter(relations.flat_map(lines_of));
+    for repair in repairs_of_bounds_on(lines.into_iter().filter_map(|it| find(&trial.layout, it))) {
+        if let Ok((Request::Batch(mut spelled), _)) = trial.layout.spell_out(trial.writer, &repair) {
+            spelled.retain(|it| !matches!(it, Request::Verbatim | Request::Repair { .. }));
+            trial.make(&spelled);
         }
     }
 }
@@ -189,6 +207,10 @@ fn set(layout: &Layout, writes: &[Write], questions: &mut Vec<Question>) -> Opti
             continue;
         };
         let attribute = attribute_of(found, field);
+        // A colleague's bound has come to need it.
+        if *value == Value::Absent && attribute.is_some_and(is_wanted) {
+            continue;
+        }
         let name = attribute.map_or_else(|| attribute_name(&found.name(), field.name()), |it| it.name());
         if attribute.map_or_else(|| !found.is_frozen(), |it| holds.on(it.attr()) == Hold::Free) {
             values.push((name, value.clone()));

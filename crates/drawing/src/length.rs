@@ -1,6 +1,6 @@
 //! Lengths as people type them. One that could be read in two ways is refused, never guessed at.
 
-use loft_layout::{parse_mm, plain_equation};
+use loft_layout::{parse_mm, plain_equation, with_finer_roots};
 
 /// Why some text is not read as a length.
 #[derive(Debug, PartialEq, Eq)]
@@ -36,7 +36,7 @@ pub fn parse_length(typed: &str) -> Result<i64, String> {
 
 /// Reads an equation that is typed into the editor, whose lengths may be typed as anywhere else in it.
 pub fn parse_equation(typed: &str) -> Result<String, String> {
-    plain_equation(&with_plain_signs(typed.trim()), parse_number)
+    plain_equation(&with_plain_signs(typed.trim()), parse_number).map(|it| with_finer_roots(&it))
 }
 
 /// The same equation with the keyboard's signs for `−`, `×` and `÷`, except within quotes.

@@ -40,8 +40,8 @@ fn read_nested(mut object: Object, depth: usize) -> Result<Request, FormatError>
             dx: object.take_thousandths("dx")?.unwrap_or(0),
             dy: object.take_thousandths("dy")?.unwrap_or(0),
         },
-        "define" => return read_constraint(object),
-        "check" => return read_check(object),
+        "define" => return read_constraint(object).map(as_typed),
+        "check" => return read_check(object).map(as_typed),
         "remove" if object.has("check") => {
             Request::Uncheck { check: object.require("check", Object::take_str)? }
         }
@@ -207,6 +207,17 @@ pub(crate) fn read_shape(mut object: Object) -> Result<Request, FormatError> {
     let mut values: Vec<_> = texts.map(|name| (name, Value::Text(String::new()))).collect();
     values.append(&mut object.into_values()?);
     Ok(Request::Create { shape, kind, values })
+}
+
+/// A layout file has equations as they were stored, and an edit as somebody types them.
+fn as_typed(mut request: Request) -> Request {
+    if let Request::Define { eq, .. } | Request::Restate { eq, .. } | Request::Check { rule: eq, .. } =
+        &mut request
+        && eq.contains('(')
+    {
+        *eq = loft_layout::with_finer_roots(eq);
+    }
+    request
 }
 
 pub(crate) fn read_constraint(mut object: Object) -> Result<Request, FormatError> {

@@ -65,6 +65,7 @@ impl Layout {
 
     pub(crate) fn apply_ops(&mut self, edit: &Edit) {
         let mut context = Context::new(edit.priority());
+        self.note_heirs(edit);
         let (mut last_removed, replaced) = (Priority::default(), self.replaced_by(edit));
         self.apply_runs(&mut context, start_of(&edit.ops), &edit.ops, |layout, op| {
             layout.note_removed(edit.priority(), op, &mut last_removed)

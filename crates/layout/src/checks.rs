@@ -26,7 +26,7 @@ pub struct Compiled {
     pub(crate) rule: Rule,
     /// Whether it [keeps a relation](Kept).
     pub(crate) keeps: bool,
-    relation_key: Option<RelationKey>,
+    pub(crate) relation_key: Option<RelationKey>,
 }
 
 #[derive(Clone)]

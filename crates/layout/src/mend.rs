@@ -14,6 +14,7 @@ impl Layout {
             || rebuilt.ranks_digest() != self.ranks_digest();
         if differs && may_replace {
             rebuilt.rejections = std::mem::take(&mut self.rejections);
+            rebuilt.heirs = std::mem::take(&mut self.heirs);
             rebuilt.removed.extend(self.removed.listed());
             rebuilt.latest_time = rebuilt.latest_time.max(self.latest_time);
             *self = rebuilt;

@@ -19,6 +19,7 @@ mod write;
 use serde::{Deserialize, Serialize};
 
 pub use self::unposted::without_posts;
+use crate::columns::Column;
 use crate::writers::Progress;
 use crate::{Id, Layout, Priority, Rejection, Writer};
 
@@ -107,8 +108,15 @@ impl Layout {
         self.pack(|progress| !progress.retired, &self.removed.listed())
     }
 
-    /// A checkpoint with that list.
+    /// A checkpoint with that list, and with a last column for the [heirs](crate::replacements) that it knows of, if it does.
     pub fn live_checkpoint(&self) -> Vec<u8> {
-        self.pack(|_| true, &self.removed.listed())
+        let mut whole = Column::default();
+        whole.bytes = self.pack(|_| true, &self.removed.listed());
+        if !self.heirs.is_empty() {
+            let mut heirs = Column::default();
+            heirs.put(&self.heirs);
+            whole.put(&crate::envelope::pack(&heirs));
+        }
+        whole.bytes
     }
 }

@@ -143,7 +143,7 @@ impl Draft<'_> {
             let pushed = layout.check_with(bound).and_then(|it| pushed_by(layout, &it.kept()?));
             let Some(plan) = pushed.map(|it| Plan::of(layout, it, &mut bodies)) else { continue };
             in_use.extend(plan.old);
-            self.carry_out(plan, bodies.unbounds)?;
+            self.carry_out(plan, bodies.unbounds && !bodies.is_repair)?;
         }
         for (formula, (shape, field)) in bodies.formulas {
             if !in_use.contains(&formula) {

@@ -146,6 +146,12 @@ impl Draft<'_> {
                 .strays
                 .extend(constraint.filter(|it| it.relation_key().is_some()).map(|it| it.id())),
         }
+        if layout.is_orphan(subject) {
+            match constraint.map(|it| it.name().into()) {
+                Some(constraint) => self.imply(&Request::Remove { constraint })?,
+                None => self.uncheck_if(subject, |_| true)?,
+            }
+        }
         self.tidy()?;
         (self.ops.len() > before)
             .then_some(())

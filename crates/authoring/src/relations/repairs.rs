@@ -1,7 +1,9 @@
 //! Finding where the constraints are at odds with the relations. A [repair](Request::Repair) leaves nothing to find there.
 
+use std::collections::BTreeSet;
+
 use loft_layout::raw::Outcome;
-use loft_layout::{AttributeView, CheckView, Hold, Kept, Layout, Limit, Request};
+use loft_layout::{AttributeView, CheckView, ConstraintView, Hold, Kept, Layout, Limit, Request, ShapeView};
 use loft_solver::ClashKind;
 
 use super::bounds::{
@@ -50,20 +52,31 @@ fn lacks_its_limit(layout: &Layout, check: &CheckView) -> Option<()> {
     (is_free && may_take_hold(layout, check, &kept) && fits(anchor, &limit, limits.is_some())).then_some(())
 }
 
+/// Whether a formula for bounds has a limit too many, or nowhere that it is wanted, and can be given another.
+fn is_out_of_date(formula: &ConstraintView) -> bool {
+    // Whoever removed the last bound that they knew of took that away.
+    let is_lost = wanted_by(formula).is_some_and(|it| it.shape().layout().raw().is_unset(it.attr()));
+    let is_free = || formula.output().is_some_and(|it| !is_frozen_in(it) && !is_contested(it));
+    (is_lost || has_a_stray_limit(formula)) && is_free()
+}
+
 /// The edits that a solved layout needs. Making one may make later ones needless, and those are refused.
 pub fn repairs_for(layout: &Layout) -> Vec<Request> {
     let strays = layout.stray_constraints().map(|it| it.id());
-    let formulas = formulas_in(layout).into_iter().filter(|formula| {
-        // Whoever removed the last bound that they knew of took that away.
-        let is_lost = wanted_by(formula).is_some_and(|it| layout.raw().is_unset(it.attr()));
-        let is_free = || formula.output().is_some_and(|it| !is_frozen_in(it) && !is_contested(it));
-        (is_lost || has_a_stray_limit(formula)) && is_free()
-    });
+    let formulas = formulas_in(layout).into_iter().filter(is_out_of_date);
     let checks = layout.has_relations().then(|| layout.checks()).into_iter().flatten();
     let bounds = checks.filter(|it| lacks_its_limit(layout, it).is_some()).map(|it| it.id());
-    strays
-        .chain(formulas.map(|it| it.id()))
-        .chain(bounds)
-        .map(|subject| Request::Repair { subject })
-        .collect()
+    let subjects = layout.orphans().chain(strays).chain(formulas.map(|it| it.id())).chain(bounds);
+    subjects.map(|subject| Request::Repair { subject }).collect()
+}
+
+/// Those for the bounds that bear on some shapes, at a cost that does not grow with the layout.
+pub fn repairs_of_bounds_on<'a>(shapes: impl Iterator<Item = ShapeView<'a>>) -> Vec<Request> {
+    let mut subjects = BTreeSet::new();
+    for shape in shapes {
+        subjects.extend(shape.attributes().filter_map(formula_over).filter(is_out_of_date).map(|it| it.id()));
+        let bounds = shape.checks().filter(|it| lacks_its_limit(shape.layout(), it).is_some());
+        subjects.extend(bounds.map(|it| it.id()));
+    }
+    subjects.into_iter().map(|subject| Request::Repair { subject }).collect()
 }

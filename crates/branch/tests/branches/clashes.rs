@@ -478,3 +478,22 @@ fn a_move_through_a_relation_is_asked_about_once_its_row_has_changed() {
     desk.colleague(r#"{"op":"set","values":{"B.x":110}}"#);
     assert_eq!(desk.questions(), ["C.x would be 280, and not 260"]);
 }
+
+#[test]
+fn a_bound_that_is_removed_or_added_on_a_branch_is_so_whatever_is_added_live() {
+    let (one, two) = (r#"{"op":"define","constraint":"one","eq":"C.x >= A.x + 600"}"#, "C.x <= B.x + 6000");
+    for is_removed in [true, false] {
+        let mut desk = Desk::new();
+        desk.colleague(r#"{"op":"set","values":{"C.x":3000}}"#);
+        is_removed.then(|| desk.colleague(one));
+        desk.step(if is_removed { r#"{"op":"remove","constraint":"one"}"# } else { one });
+        desk.colleague(&format!(r#"{{"op":"define","constraint":"two","eq":"{two}"}}"#));
+        let x = |desk: &Desk| desk.view.layout().get("C.x").unwrap();
+        assert_eq!(
+            (x(&desk), loft_authoring::repairs_for(desk.view.layout())),
+            (Value::Number(3_000_000), vec![])
+        );
+        desk.step(r#"{"op":"set","values":{"A.x":5000}}"#);
+        assert_eq!(x(&desk), Value::Number(if is_removed { 3_000_000 } else { 5_600_000 }));
+    }
+}

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use loft_authoring::{Authoring, enforcer_of};
 use loft_layout::{Layout, Request, Value, Writer, linear_terms};
 use loft_piping::{CheckPiping, LayoutPiping, ProblemKind};
+use loft_settlement::lost::{Entry, Work};
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 use serde_json::json;
@@ -212,7 +213,8 @@ fn together(check_before_repairs: fn(&Layout, u64)) {
         let mut yard =
             Yard::opening(Desk::boxes(&PLACES, &["B.x = A.right + 200", "D.x = C.x + 300"]).host.layout);
         yard.desks.iter_mut().for_each(|it| it.host.states_in_full = true);
-        // In half the runs only the first two ties are taken away, so every relation that gets a check must keep it.
+        // In half the runs only the first two ties are taken away, so every relation that gets a check must keep it, or be
+        // told as rejected.
         let (is_wild, mut typed) = (seed % 2 == 0, Vec::new());
         let deeds =
             [Relate, Relate, Relate, Move, Move, Move, Paste, Turn, Remove, Delete, Undo, Undo, Freeze];
@@ -238,7 +240,16 @@ fn together(check_before_repairs: fn(&Layout, u64)) {
         for relation in typed.iter().filter(|_| !is_wild) {
             // Restated for another's sake, it may have become an ordinary constraint.
             let is_plain = || yard.live.constraints().any(|it| it.eq() == *relation && it.holds());
-            assert!(settled.contains_key(relation) || is_plain(), "seed {seed}: {relation} has gone");
+            let is_rejected = |it: &Entry| {
+                let Work::Rejected { piece, .. } = &it.work else { return false };
+                let kept = piece.request().stated().and_then(|it| loft_layout::Kept::of(it.1));
+                kept.is_some_and(|it| it.typed.to_string() == *relation)
+            };
+            let is_told = || yard.open.values().any(is_rejected);
+            assert!(
+                settled.contains_key(relation) || is_plain() || is_told(),
+                "seed {seed}: {relation} has gone"
+            );
         }
         settled.values().for_each(|it| *(if it[1] { &mut listed } else { &mut held }) += 1);
         check_before_repairs(&yard.live, seed);

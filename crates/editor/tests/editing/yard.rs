@@ -67,7 +67,7 @@ impl Yard {
         let cut = self.trailing.cut(self.now_us, Some(self.retention), &mut self.library).unwrap();
         ruling.corrections = cut.corrections;
         self.live.apply_ruling(&ruling);
-        self.live = Layout::load(&self.live.checkpoint()).unwrap();
+        self.live = Layout::load(&self.live.live_checkpoint()).unwrap();
         assert_eq!(self.live.digest(), self.trailing.layout().digest());
         self.trailing.layout().self_check().unwrap();
         self.log.push((edits, ruling));

@@ -7,7 +7,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::blueprint::Blueprint;
 use super::op::{Pinned, Pins};
 use super::{Freeze, FreezeView};
-use crate::{Field, Id, Layout, Priority, Reason, Ref, Rejection, Subject};
+use crate::{AttributeView, Field, Id, Layout, Priority, Reason, Ref, Rejection, Sense, Subject};
 
 impl Freeze {
     /// Whether it is a loosening, whose pins are those that it ends.
@@ -39,14 +39,33 @@ impl FreezeView<'_> {
         if pinned.is_empty() || is_whole() { pinned } else { Vec::new() }
     }
 
-    /// Of all that some attributes can move, what can move one of its shapes, or is on one that a replaced constraint names.
+    /// Whether a bound reads an attribute, and would push another that it holds.
+    fn holds_a_bound_on(&self, attr: Attr) -> bool {
+        let layout = self.layout;
+        let pushed = |check| {
+            let kept = layout.check_at(check).kept().filter(|it| it.typed.sense != Sense::Equal)?;
+            let (shape, field) = kept.marks.first()?;
+            layout.shape(shape)?.attribute(field).filter(|it| it.attr() != attr)
+        };
+        let checks = layout.checks.on(layout.solver.owner(attr)).into_iter();
+        let checks = checks.filter(|&check| layout.attrs_in_check(check).any(|it| it == attr));
+        let is_held = |it: AttributeView| {
+            it.shape().freeze().or_else(|| it.held_by()).is_some_and(|it| it.id() == self.id())
+        };
+        checks.filter_map(pushed).any(is_held)
+    }
+
+    /// Of all that some attributes can move, what can move one of its shapes, is on one that a replaced constraint names,
+    /// or is read by a bound on what it holds. The formula of that bound may have gone with another.
     fn leading_in(&self, inputs: &[Attr]) -> FxHashSet<Attr> {
         let layout @ Layout { solver, .. } = self.layout;
         let mut ends = FxHashSet::from_iter(self.shared_shapes().map(|it| it.id()));
         ends.extend(layout.shapes_of_replaced_constraints());
         let is_end = |attr| {
             let shape = layout.attribute_view(attr).shape();
-            ends.contains(&shape.id()) || shape.freeze().is_some_and(|it| it.id() == self.id())
+            ends.contains(&shape.id())
+                || shape.freeze().is_some_and(|it| it.id() == self.id())
+                || self.holds_a_bound_on(attr)
         };
         let mut movers = FxHashMap::from_iter(inputs.iter().map(|&attr| (attr, Vec::new())));
         let (mut stack, mut reached) = (inputs.to_vec(), Vec::new());

@@ -53,9 +53,17 @@ impl Layout {
     }
 
     /// The accepted freeze that hides an attribute, unless something accepted names that, so that it shows anyway.
+    /// A height that nobody has given a pipe is 0 with or without a name, and so is not hidden.
     pub(crate) fn freeze_hiding(&self, attr: Attr) -> Option<FreezeView<'_>> {
         let pin = self.solver.pin(attr).filter(|it| it.value == ABSENT && self.is_pinned_for_good(attr))?;
-        let checks = self.checks.on(self.solver.owner(attr)).into_iter();
+        let (shape, field) = self.place(attr);
+        let is_height = self.shapes.kind(shape) == crate::raw::PIPE_KIND
+            && crate::Reading::Heights.names()[..2].contains(&field.name())
+            && self.would_read(crate::Reading::Heights);
+        if is_height && (self.is_unwritten(attr) || self.solver.written(attr).0 == ABSENT) {
+            return None;
+        }
+        let checks = self.checks.on(shape).into_iter();
         let checks = checks.filter(|&check| self.attrs_in_check(check).any(|it| it == attr));
         let ties = self.solver.constraints_at(attr).map(|con| self.solver.priority(con));
         let shows_anyway =

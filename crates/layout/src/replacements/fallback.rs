@@ -20,6 +20,9 @@ impl Reserved {
 impl Layout {
     /// Completes the verdicts on all that is not in flight.
     pub(crate) fn with_void_removals(&self, in_flight: &[&Verdicts], mut verdicts: Verdicts) -> Verdicts {
+        if !verdicts.rejected.is_empty() {
+            self.reject_unenforced(&mut verdicts);
+        }
         let mut replacing = self.reserve.replaced.values().flat_map(|old| old.removals.values());
         if replacing.all(|&definition| verdicts.rejection(definition).is_none()) {
             return verdicts;

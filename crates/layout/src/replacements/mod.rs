@@ -11,6 +11,7 @@
 
 mod contests;
 mod fallback;
+mod heirs;
 mod pairing;
 mod premises;
 mod stored;
@@ -21,6 +22,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::heirs::Heirs;
 pub use self::pairing::Replacements;
 pub use self::premises::Premise;
 use self::premises::Premises;
@@ -37,6 +39,8 @@ pub enum Proviso {
     Replacement { removal: u32, definition: u32 },
     /// A definition or a check has a premise about the shape at some place among its own.
     Premise { definition: u32, slot: u32, premise: Premise },
+    /// A definition or a check is the [heir](heirs) of what a removal names. It needs level 9.
+    Heir { removal: u32, heir: u32 },
 }
 
 impl Proviso {

@@ -36,6 +36,8 @@ pub struct Replacements {
     forerunners: Vec<(Option<usize>, Reserved)>,
     /// Each with its op, and its shape's place in that.
     premises: BTreeSet<(usize, usize, Premise)>,
+    /// Each removal that has an [heir](super::heirs), with that.
+    heirs: Vec<(usize, usize)>,
 }
 
 impl Replacements {
@@ -56,7 +58,7 @@ impl Replacements {
             });
             reserve.add(old);
         }
-        if !self.pairs.is_empty() || !self.premises.is_empty() {
+        if !self.pairs.is_empty() || !self.premises.is_empty() || !self.heirs.is_empty() {
             let distance = |index: usize| (edit.ops.len() - index) as u32;
             let pairs = self
                 .pairs
@@ -67,7 +69,9 @@ impl Replacements {
                 slot: slot as u32,
                 premise,
             });
-            edit.ops.push(Op::Provisos(pairs.chain(premises).collect()));
+            let heirs =
+                self.heirs.iter().map(|it| Proviso::Heir { removal: distance(it.0), heir: distance(it.1) });
+            edit.ops.push(Op::Provisos(pairs.chain(premises).chain(heirs).collect()));
             reserve.premises = edit.premises();
             for ((_, removal, definition), (.., old)) in edit.replacements().zip(self.pairs) {
                 reserve.add(Reserved { removals: BTreeMap::from([(removal, definition)]), ..old });
@@ -78,7 +82,7 @@ impl Replacements {
 }
 
 /// The ids that a constraint or a check may have shown: beside an earlier namesake, and alone.
-fn ids_of(given: &str, id: Id) -> [String; 2] {
+pub(super) fn ids_of(given: &str, id: Id) -> [String; 2] {
     [derived(given, &format!("{id:?}")), given.into()]
 }
 
@@ -103,12 +107,16 @@ impl Layout {
             FxHashMap::from_iter(checks.filter(|it| it.id.with_part(0) != edit).map(|it| (it.id, it)));
         let names = BTreeSet::from_iter(checks.values().flat_map(|it| ids_of(&it.name, it.id)));
         let premises = self.find_premises((edit, ops), |name| names.contains(name));
-        let mut found = Replacements { premises, ..Replacements::default() };
+        let constraints =
+            FxHashMap::from_iter(constraints.filter(|it| it.id.with_part(0) != edit).map(|it| (it.id, it)));
+        let removed =
+            |id| constraints.get(&id).map(|&it| it.into()).or_else(|| Some((*checks.get(&id)?).into()));
+        let heirs = self.find_heirs((edit, ops), removed);
+        let mut found = Replacements { premises, heirs, ..Replacements::default() };
         if found.premises.is_empty() && !self.unjudged.contains_key(&edit) && self.reserve.replaced.is_empty()
         {
             return found;
         }
-        let constraints = constraints.filter(|it| it.id.with_part(0) != edit).map(|it| (it.id, it)).collect();
         let mut removals = self.successors_of_constraints((edit, ops), &constraints);
         let premised = BTreeSet::from_iter(found.premises.iter().map(|it| it.0));
         removals.extend(self.successors_of_checks((edit, ops), &checks, &premised));

@@ -3,6 +3,8 @@
 //! - That an attribute which it names, and which was added to its shape, is there.
 //! - For a check that takes the place of another, as in a turn: that the shapes which its edit moves do move.
 //!
+//! The check of a relation also takes for granted that the constraint which comes with it is accepted.
+//!
 //! A check with premises awaits a verdict, as a definition does. They are kept until then, even if it is removed first.
 
 use std::collections::BTreeSet;
@@ -10,7 +12,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::edit::{op_priority, start_of};
-use crate::{Field, FreezeView, Id, Layout, Op, Priority, Reason, Ref, Rejection, Subject};
+use crate::{Field, FreezeView, Id, Layout, Op, Priority, Reason, Ref, Rejection, Subject, Verdicts};
 
 /// One premise about one of the shapes that an op names.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -19,6 +21,8 @@ pub enum Premise {
     Has(Field),
     /// What the edit writes on it shows.
     Moves,
+    /// Its edit's constraint with the same id is accepted. That needs level 9.
+    Enforced,
 }
 
 /// Those of one definition or check.
@@ -49,14 +53,14 @@ impl Layout {
         };
         let (mut found, mut forms) = (BTreeSet::new(), Vec::new());
         for (index, op) in ops.iter().enumerate() {
+            let id = op_priority(edit, start_of(ops) + index);
             let (shapes, terms, is_restated) = match op {
                 Op::Template(template) => {
                     forms.push(std::cell::LazyCell::new(|| self.forms.compiled(template)));
                     continue;
                 }
                 Op::Define { shapes, .. } | Op::Check { shapes, .. }
-                    if shapes.iter().all(|it| at_stake(it).is_none())
-                        || self.is_hidden(op_priority(edit, start_of(ops) + index)) =>
+                    if shapes.iter().all(|it| at_stake(it).is_none()) || self.is_hidden(id) =>
                 {
                     continue;
                 }
@@ -71,6 +75,15 @@ impl Layout {
                 }
                 _ => continue,
             };
+            let is_enforced = || {
+                let key = self.checks.get(self.checks.find(id)?).compiled.relation_key?;
+                let is_its = |it: crate::ConstraintView| {
+                    it.id().with_part(0) == edit && self.given_to(it.id()) == self.given_to(id)
+                };
+                (self.may_key_relations() && self.constraints_of_relation(key).any(is_its)).then_some(())
+            };
+            let slot = is_enforced().and_then(|()| shapes.iter().position(|it| at_stake(it).is_some()));
+            found.extend(slot.map(|slot| (index, slot, Premise::Enforced)));
             for (slot, field) in terms {
                 let Some(shape) = shapes.get(slot).and_then(at_stake) else { continue };
                 found.extend((is_restated && written.contains(&shape.id())).then_some((
@@ -89,6 +102,25 @@ impl Layout {
         found
     }
 
+    /// Adds to some verdicts the rejection of each relation's check whose constraint they reject.
+    pub(super) fn reject_unenforced(&self, verdicts: &mut Verdicts) {
+        let constraints = verdicts.rejected.iter().filter(|it| it.subject == Subject::Constraint);
+        let constraints = BTreeSet::from_iter(constraints.map(|it| (it.id.with_part(0), &it.constraint)));
+        let falls = |(id, it): &(&Id, &Premises)| {
+            it.all.iter().any(|it| it.1 == Premise::Enforced)
+                && constraints.contains(&(id.with_part(0), &it.name))
+                && verdicts.judges(**id)
+                && verdicts.rejection(**id).is_none()
+        };
+        let rejection = |(&id, it): (&Id, &Premises)| Rejection {
+            subject: Subject::Check,
+            ..Rejection::blameless(id, it.name.clone(), Reason::Conflict)
+        };
+        let checks = Vec::from_iter(self.reserve.premises.iter().filter(falls).map(rejection));
+        verdicts.rejected.extend(checks);
+        verdicts.rejected.sort_by_key(|it| it.id);
+    }
+
     /// Whether something that awaits a verdict is a check.
     pub(crate) fn is_pending_check(&self, id: Id) -> bool {
         self.reserve.premises.get(&id).is_some_and(|it| it.subject == Subject::Check)
@@ -99,7 +131,7 @@ impl Layout {
         let Premises { subject, name, all } = self.reserve.premises.get(&id)?;
         let hider = all.iter().find_map(|(shape, premise)| match premise {
             Premise::Has(field) => self.freeze_hiding(self.attr(self.shapes.find(*shape)?, field)?),
-            Premise::Moves => None,
+            Premise::Moves | Premise::Enforced => None,
         });
         let moved = all.iter().filter(|it| it.1 == Premise::Moves);
         let holders = moved.map(|it| self.shape_with(it.0)?.freeze().filter(|it| !it.is_pending()));

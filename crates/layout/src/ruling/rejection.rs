@@ -96,6 +96,9 @@ impl Rejection {
                     "the check {name} was turned or replaced by somebody else at the same time, and theirs stands"
                 )
             }
+            Reason::Conflict if self.subject == Subject::Check => {
+                format!("the relation {name} was rejected with its constraint")
+            }
             _ if self.subject != Subject::Constraint => self.message_on_freeze(),
             Reason::Cycle if others.is_empty() => format!("{name} would make an attribute depend on itself"),
             Reason::Cycle => format!("{name} would close a cycle with {others}"),

@@ -134,7 +134,10 @@ impl Loader {
         let shapes = Sections::take(&mut rest, SHAPE_COLUMNS, SECTION_SHAPES, counts.shapes)?;
         let constraints =
             Sections::take(&mut rest, CONSTRAINT_COLUMNS, SECTION_CONSTRAINTS, counts.constraints)?;
-        require(rest.is_empty(), "bytes follow the snapshot")?;
+        require(rest.len() <= 1, "bytes follow the snapshot")?;
+        if !rest.is_empty() {
+            self.layout.heirs = Unpacked::new(rest).read(|columns| columns[0].take())?;
+        }
         let name_bytes = shapes.each().chain(constraints.each()).map(|(_, names, _)| names.plain_bytes());
         self.reserve(counts, name_bytes.fold(0, usize::saturating_add))?;
         let crew = Crew::for_items(counts.shapes + counts.constraints);

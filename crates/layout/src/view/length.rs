@@ -12,8 +12,10 @@ impl ShapeView<'_> {
     pub fn measured_between(&self) -> Option<Vec<[&'static str; 2]>> {
         (self.kind() == "pipe" && self.attribute(LENGTH).is_none()).then_some(())?;
         let mut axes = vec![["x1", "x2"], ["y1", "y2"]];
-        // A frozen pipe can be given no attribute, and so keeps to the height 0.
-        let is_flat = self.is_frozen() && ["z1", "z2"].iter().all(|it| self.attribute(it).is_none());
+        // Before level 9, the arbiter may reject whatever names a height that a frozen pipe lacks.
+        let is_flat = self.layout().is_at_level_8
+            && self.is_frozen()
+            && ["z1", "z2"].iter().all(|it| self.attribute(it).is_none());
         axes.extend((self.layout().would_read(Reading::Heights) && !is_flat).then_some(["z1", "z2"]));
         Some(axes)
     }
@@ -38,6 +40,7 @@ impl Layout {
 
 /// An equation or a rule over some shapes as a person would type it, with `P.length` for the formula that this stands for.
 pub fn as_typed<'a>(text: String, shapes: impl Iterator<Item = ShapeView<'a>>) -> String {
+    let text = crate::equation::with_roots_as_typed(&text);
     if !text.contains("hypot(") {
         return text;
     }
