@@ -10,10 +10,11 @@ use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
+use loft_settlement::put;
 use loft_store::is_bad_sector;
 
+use crate::invalid;
 use crate::rows::Rows;
-use crate::{encode, invalid};
 
 /// Formats 2 and 3 each have further kinds of row, also in the segments beside it.
 const VERSION: u32 = 3;
@@ -70,10 +71,13 @@ impl Journal {
     }
 
     pub fn append(&mut self, rows: &Rows) -> io::Result<()> {
-        let mut body = Vec::new();
-        encode(rows, &mut body);
-        self.file.write_all_at(&[&record_header(&body), &body[..]].concat(), self.size_bytes)?;
-        self.size_bytes += (HEADER_BYTES + body.len()) as u64;
+        let mut record = Vec::with_capacity(rows.size_bytes());
+        record.extend([0; HEADER_BYTES]);
+        put(&mut record, rows);
+        let (header, body) = record.split_at_mut(HEADER_BYTES);
+        header.copy_from_slice(&record_header(body));
+        self.file.write_all_at(&record, self.size_bytes)?;
+        self.size_bytes += record.len() as u64;
         self.is_synced = false;
         Ok(())
     }
@@ -119,7 +123,7 @@ fn record_header(body: &[u8]) -> [u8; HEADER_BYTES] {
 fn take_record(mut bytes: &[u8]) -> Option<(Rows, &[u8])> {
     let body =
         loft_wire::take_entry(&mut bytes, size_of::<u32>(), |header, body| *header == record_header(body))?;
-    Some((postcard::from_bytes(body).ok().filter(Rows::is_readable)?, bytes))
+    Some((postcard::from_bytes(body).ok().and_then(Rows::measured)?, bytes))
 }
 
 #[cfg(test)]

@@ -31,7 +31,3 @@ pub use query::{Answer, Change, Event, MAX_CHANGES, Override, Question, Sighting
 fn invalid(cause: impl ToString) -> std::io::Error {
     std::io::Error::new(std::io::ErrorKind::InvalidData, cause.to_string())
 }
-
-fn encode(value: &impl serde::Serialize, into: &mut Vec<u8>) {
-    postcard::to_io(value, into).expect("a vector takes any bytes");
-}

@@ -7,12 +7,12 @@ use loft_layout::{
     Edit, Field, Gesture, Id, Intent, Layout, Op, Priority, Role, Ruling, Value, Verdicts, parse_identity,
 };
 use loft_server::Item;
-use loft_settlement::lost;
+use loft_settlement::{lost, put};
 use serde::{Deserialize, Serialize};
 
 use crate::frame::{Frame, Written};
 use crate::segment::Footer;
-use crate::{Coverage, encode, invalid};
+use crate::{Coverage, invalid};
 
 /// What rows are looked up by. The rare kinds sort together, so all of a shape's are cheap to read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -152,9 +152,25 @@ pub(crate) struct Rows {
     pub newest_us: u64,
     #[serde(skip)]
     pub legacy: Legacy,
-    /// Each row's key and priority, and where its fact starts.
-    index: Vec<(Key, Priority, usize)>,
+    index: Vec<Indexed>,
+    #[serde(serialize_with = "as_bytes")]
     facts: Vec<u8>,
+}
+
+/// A row's key and priority, and where its fact is.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Indexed {
+    key: Key,
+    at: Priority,
+    start: u32,
+    /// It is [measured](Rows::measured) again after decoding.
+    #[serde(skip)]
+    end: u32,
+}
+
+/// `postcard` writes these as it does a vector's items, but at once.
+fn as_bytes<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
 }
 
 impl Rows {
@@ -163,8 +179,13 @@ impl Rows {
     }
 
     pub fn push(&mut self, key: Key, at: Priority, fact: &Fact) {
-        self.index.push((key, at, self.facts.len()));
-        encode(fact, &mut self.facts);
+        let start = self.end();
+        put(&mut self.facts, fact);
+        self.index.push(Indexed { key, at, start, end: self.end() });
+    }
+
+    fn end(&self) -> u32 {
+        self.facts.len().try_into().expect("rows become a segment long before that")
     }
 
     pub fn append(&mut self, other: Rows) {
@@ -173,9 +194,10 @@ impl Rows {
             (self.index, self.facts) = (other.index, other.facts);
             return;
         }
-        let shift = self.facts.len();
-        self.index.extend(other.index.into_iter().map(|(key, at, start)| (key, at, start + shift)));
-        self.facts.extend(other.facts);
+        self.facts.extend(&other.facts);
+        let shift = self.end() - other.end();
+        let shifted = |it: Indexed| Indexed { start: it.start + shift, end: it.end + shift, ..it };
+        self.index.extend(other.index.into_iter().map(shifted));
     }
 
     /// Empties it, and keeps its memory for the next rows.
@@ -228,27 +250,33 @@ impl Rows {
 
     /// The rows under some keys, which are in order.
     pub fn find(&self, keys: &[Key]) -> io::Result<Vec<Row>> {
-        self.index.iter().filter(|(key, ..)| keys.binary_search(key).is_ok()).map(|at| self.row(at)).collect()
+        self.index.iter().filter(|it| keys.binary_search(&it.key).is_ok()).map(|at| self.row(at)).collect()
     }
 
-    /// Every row once, by key and then by priority.
-    pub fn sorted(&mut self) -> impl Iterator<Item = io::Result<Row>> {
+    /// Every row once, by key and then by priority, with its fact as that is stored.
+    pub fn sorted(&mut self) -> impl Iterator<Item = (Key, Priority, &[u8])> {
         let mut index = std::mem::take(&mut self.index);
-        let order = |a: &(Key, Priority, usize), b: &(Key, Priority, usize)| {
-            (a.0, a.1).cmp(&(b.0, b.1)).then_with(|| self.row(a).ok().cmp(&self.row(b).ok()))
+        let order = |a: &Indexed, b: &Indexed| {
+            (a.key, a.at).cmp(&(b.key, b.at)).then_with(|| self.row(a).ok().cmp(&self.row(b).ok()))
         };
-        index.sort_unstable_by(order);
+        // A wide edit's rows are in order already, and this sort only merges those.
+        index.sort_by(order);
         index.dedup_by(|a, b| order(a, b).is_eq());
         self.index = index;
-        self.index.iter().map(|at| self.row(at))
+        self.index.iter().map(|it| (it.key, it.at, &self.facts[it.start as usize..it.end as usize]))
     }
 
-    pub fn is_readable(&self) -> bool {
-        self.index.iter().all(|at| self.row(at).is_ok())
+    /// Rows that have just been decoded, if each can be read.
+    pub fn measured(mut self) -> Option<Self> {
+        for it in &mut self.index {
+            let (_, rest) = postcard::take_from_bytes::<Fact>(self.facts.get(it.start as usize..)?).ok()?;
+            it.end = (self.facts.len() - rest.len()).try_into().ok()?;
+        }
+        Some(self)
     }
 
-    fn row(&self, &(key, at, start): &(Key, Priority, usize)) -> io::Result<Row> {
-        let fact = postcard::from_bytes(self.facts.get(start..).unwrap_or_default()).map_err(invalid)?;
+    fn row(&self, &Indexed { key, at, start, end }: &Indexed) -> io::Result<Row> {
+        let fact = postcard::from_bytes(&self.facts[start as usize..end as usize]).map_err(invalid)?;
         Ok(Row { key, at, fact })
     }
 
@@ -297,14 +325,10 @@ impl Rows {
                     while let Some((_, end)) = own.next_if(|&(start, _)| start <= at) {
                         named_to = Some(end);
                     }
-                    writes.push((
-                        shape.resolve(here),
-                        at.part(),
-                        field,
-                        value,
-                        Some(at) <= named_to,
-                        is_incidental,
-                    ));
+                    let (field, value, is_named) = (field.clone(), value.clone(), Some(at) <= named_to);
+                    let written =
+                        Written { field, value, age_us: 0, part: at.part(), is_named, is_incidental };
+                    writes.push((shape.resolve(here), written));
                 }
                 Op::Incidental => is_incidental = true,
                 Op::Create { name, kind, values } => {
@@ -359,27 +383,29 @@ impl Rows {
         if has_role {
             self.push(Key::Roles(here.writer_number()), here, &Fact::Role(gesture));
         }
-        writes.sort_by_key(|&(shape, ..)| shape);
-        for writes in writes.chunk_by_mut(|one, next| one.0 == next.0) {
-            let (shape, at) = (writes[0].0, here.with_part(writes[writes.len() - 1].1));
-            writes.sort_by_key(|&(_, _, field, ..)| field);
-            let last_of_each =
-                writes.chunk_by(|one, next| one.2 == next.2).map(|alike| alike[alike.len() - 1]);
-            let written = last_of_each.map(|(_, part, field, value, is_named, is_incidental)| Written {
-                field: field.clone(),
-                value: value.clone(),
-                age_us: 0,
-                part,
-                is_named,
-                is_incidental,
-            });
-            let fact = match has_names {
-                true => {
-                    Fact::Frame(Frame { gesture: gesture.map(|it| it.number), writes: written.collect() })
-                }
-                false => Fact::Wrote(written.map(|it| (it.field, it.value)).collect()),
+        self.add_writes(here, &writes, has_names.then_some(gesture.map(|it| it.number)));
+    }
+
+    /// Adds a row for each shape that an edit writes. If that has a list of names, they are frames, perhaps of a gesture.
+    fn add_writes(&mut self, edit: Priority, writes: &[(Id, Written)], gesture: Option<Option<u32>>) {
+        let mut runs = Vec::from_iter(writes.chunk_by(|one, next| one.0 == next.0).map(|it| (it[0].0, it)));
+        runs.sort_by_key(|it| it.0);
+        self.index.reserve(runs.len());
+        let mut written = Vec::new();
+        for runs in runs.chunk_by(|one, next| one.0 == next.0) {
+            written.clear();
+            written.extend(runs.iter().flat_map(|it| it.1).map(|it| it.1.clone()).rev());
+            let (key, at) = (Key::Writes(runs[0].0), edit.with_part(written[0].part));
+            written.sort_by(|one, other| one.field.cmp(&other.field));
+            written.dedup_by(|earlier, last| earlier.field == last.field);
+            let fact = match gesture {
+                Some(gesture) => Fact::Frame(Frame { gesture, writes: std::mem::take(&mut written) }),
+                None => Fact::Wrote(written.drain(..).map(|it| (it.field, it.value)).collect()),
             };
-            self.push(Key::Writes(shape), at, &fact);
+            self.push(key, at, &fact);
+            if let Fact::Frame(frame) = fact {
+                written = frame.writes;
+            }
         }
     }
 

@@ -13,10 +13,11 @@ use flate2::Compression;
 use flate2::read::DeflateDecoder;
 use flate2::write::DeflateEncoder;
 use loft_layout::{MAX_EDIT_BYTES, Priority};
+use loft_settlement::put;
 use serde::{Deserialize, Serialize};
 
 use crate::rows::{Fact, Key, Legacy, Row, Rows};
-use crate::{Coverage, encode, invalid};
+use crate::{Coverage, invalid};
 
 const FORMAT: &[u8] = b"loft history 1";
 const BLOCK_BYTES: usize = 16 << 10;
@@ -52,8 +53,8 @@ pub(crate) struct Footer {
     legacy: Option<Legacy>,
 }
 
-/// A row as it is stored: its key if that is new, the time since the row before, its writer, its part and its fact.
-type Packed = (Option<Key>, i64, u64, u32, Fact);
+/// What is stored before a row's fact: its key if that is new, the time since the row before, its writer and its part.
+type Heading = (Option<Key>, i64, u64, u32);
 
 pub(crate) struct Segment {
     pub path: PathBuf,
@@ -76,16 +77,18 @@ fn pack_with(legacy: Option<Legacy>, rows: &mut Rows, detail: Detail) -> io::Res
     let (mut file, mut plain) = (Vec::new(), Vec::new());
     let (mut keys, mut time_us) = (None::<(Key, Key)>, 0);
     let mut rows = rows.sorted().peekable();
-    while let Some(Row { key, at, fact }) = rows.next().transpose()? {
+    let mut encoder = DeflateEncoder::new(Vec::new(), Compression::new(2));
+    while let Some((key, at, fact)) = rows.next() {
         let new_key = keys.is_none_or(|(_, last)| last != key).then_some(key);
-        let packed: Packed = (new_key, at.time() as i64 - time_us, at.writer_number(), at.part(), fact);
-        encode(&packed, &mut plain);
+        let heading: Heading = (new_key, at.time() as i64 - time_us, at.writer_number(), at.part());
+        put(&mut plain, &heading);
+        plain.extend(fact);
         let first = keys.map_or(key, |(first, _)| first);
         (keys, time_us) = (Some((first, key)), at.time() as i64);
         if plain.len() >= BLOCK_BYTES || rows.peek().is_none() {
-            let mut encoder = DeflateEncoder::new(Vec::new(), Compression::new(2));
-            encoder.write_all(&std::mem::take(&mut plain))?;
-            let block = encoder.finish()?;
+            encoder.write_all(&plain)?;
+            plain.clear();
+            let block = encoder.reset(Vec::with_capacity(BLOCK_BYTES))?;
             let (offset, size_bytes, checksum) =
                 (file.len() as u64, block.len() as u32, crc32fast::hash(&block));
             footer.blocks.push(Block { first, last: key, offset, size_bytes, checksum });
@@ -116,8 +119,8 @@ impl Footer {
 
     fn after(&self, mut blocks: Vec<u8>) -> Vec<u8> {
         let mut plain = Vec::new();
-        encode(self, &mut plain);
-        self.legacy.iter().for_each(|legacy| encode(legacy, &mut plain));
+        put(&mut plain, self);
+        self.legacy.iter().for_each(|legacy| put(&mut plain, legacy));
         blocks.extend([&plain[..], &(plain.len() as u32).to_le_bytes(), &footer_checksum(&plain)].concat());
         blocks
     }
@@ -226,12 +229,79 @@ impl Segment {
             DeflateDecoder::new(&packed[..]).take(MAX_EDIT_BYTES as u64).read_to_end(&mut plain)?;
             let (mut rest, mut key, mut time_us) = (&plain[..], block.first, 0u64);
             while !rest.is_empty() {
-                let ((new_key, step_us, writer, part, fact), after): (Packed, _) =
+                let (((new_key, step_us, writer, part), fact), after): ((Heading, Fact), _) =
                     postcard::take_from_bytes(rest).map_err(invalid)?;
                 (rest, key, time_us) = (after, new_key.unwrap_or(key), time_us.wrapping_add_signed(step_us));
                 visit(Row { key, at: Priority::new(time_us, writer, part), fact });
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use loft_layout::{Edit, Field, Op, Ref, Value, Writer};
+    use rand::prelude::*;
+
+    use super::*;
+    use crate::frame::{Frame, Written};
+    use crate::journal::Journal;
+
+    /// Its writes come in any order, and some attributes twice.
+    fn edit(random: &mut impl Rng) -> Edit {
+        let mut ops = Vec::new();
+        for _ in 0..random.random_range(1..200) {
+            let shape = Ref::new(Priority::new(1, 1, 8 * random.random_range(0..60)), Priority::default());
+            for _ in 0..random.random_range(1..4) {
+                let field = [Field::X, Field::Y, Field::W].choose(random).unwrap().clone();
+                ops.push(Op::Write { shape, field, value: Value::Number(random.random_range(0..1_000)) });
+            }
+        }
+        ops.push(Op::Names(Box::default()));
+        // So some are the two sides of a fork.
+        Edit { writer: Writer::from_random(1), seq: 1, time: random.random_range(2..20), ops }
+    }
+
+    fn plain_rows(edit: &Edit) -> impl Iterator<Item = Row> {
+        let mut shapes = BTreeMap::<_, (Priority, BTreeMap<Field, Written>)>::new();
+        for (at, op) in edit.parts() {
+            let Op::Write { shape, field, value } = op.clone() else { continue };
+            let (last, writes) = shapes.entry(shape.resolve(edit.priority())).or_default();
+            let (part, is_named, is_incidental) = (at.part(), false, false);
+            writes.insert(field.clone(), Written { field, value, age_us: 0, part, is_named, is_incidental });
+            *last = at;
+        }
+        shapes.into_iter().map(|(shape, (at, writes))| {
+            let fact = Fact::Frame(Frame { gesture: None, writes: writes.into_values().collect() });
+            Row { key: Key::Writes(shape), at, fact }
+        })
+    }
+
+    #[test]
+    fn rows_come_out_of_a_journal_and_a_segment_once_each_and_in_order() {
+        for seed in 0..20 {
+            let (random, folder) =
+                (&mut rand_chacha::ChaCha8Rng::seed_from_u64(seed), tempfile::tempdir().unwrap());
+            let [journal_path, path] = ["journal", "segment"].map(|name| folder.path().join(name));
+            let (mut journal, mut recent) = Journal::open(&journal_path).unwrap();
+            let edits = Vec::from_iter((0..30).map(|_| edit(random)));
+            for some in edits.chunks(3).chain([&edits[..2]]) {
+                let mut rows = Rows::default();
+                some.iter().for_each(|edit| rows.add_edit(edit));
+                journal.append(&rows).unwrap();
+                recent.append(rows);
+            }
+            let file = pack(&mut recent, Detail::Whole).unwrap();
+            assert!(file == pack(&mut Journal::open(&journal_path).unwrap().1, Detail::Whole).unwrap());
+            std::fs::write(&path, file).unwrap();
+            let (segment, mut read) = (Segment::open(&path).unwrap(), Vec::new());
+            segment.each(|row| read.push(row)).unwrap();
+            assert!(segment.footer.blocks.len() > 1);
+            assert!(
+                read.into_iter().eq(BTreeSet::from_iter(edits.iter().flat_map(plain_rows))),
+                "seed {seed}"
+            );
+        }
     }
 }

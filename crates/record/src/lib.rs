@@ -54,6 +54,10 @@ fn encode(value: &impl serde::Serialize) -> bytes::Bytes {
     // Most rows fit here, and so take one allocation.
     match postcard::to_slice(value, &mut [0; 1024]) {
         Ok(bytes) => bytes::Bytes::copy_from_slice(bytes),
-        Err(_) => postcard::to_stdvec(value).expect("rows are plain data").into(),
+        Err(_) => {
+            let mut bytes = Vec::new();
+            loft_settlement::put(&mut bytes, value);
+            bytes.into()
+        }
     }
 }

@@ -10,11 +10,8 @@ use std::io;
 use loft_layout::{DecodeError, Edit};
 use serde::{Deserialize, Serialize};
 
-use crate::encoded::{put, size_of_stored};
+use crate::encoded::{MOST_NUMBER_BYTES, put, size_of_stored};
 use crate::notes::Notes;
-
-/// The most that a length takes in `postcard`.
-const MOST_LENGTH_BYTES: usize = 10;
 
 /// Where volumes are kept.
 pub trait Library {
@@ -176,7 +173,7 @@ impl Annals {
         }
         put(&mut self.open, &(self.next_number, self.upto_us, upto_us));
         let size_bytes = size_of_stored(&draft.notes.stored());
-        self.open.reserve(size_bytes + draft.overdue.len() + draft.on_time.len() + 3 * MOST_LENGTH_BYTES);
+        self.open.reserve(size_bytes + draft.overdue.len() + draft.on_time.len() + 3 * MOST_NUMBER_BYTES);
         put(&mut self.open, &(size_bytes, draft.notes.stored()));
         for part in [draft.overdue, draft.on_time] {
             put(&mut self.open, &part.len());

@@ -3,9 +3,13 @@
 use std::fmt;
 use std::marker::PhantomData;
 
+use postcard::ser_flavors::Flavor;
 use serde::de::{DeserializeOwned, SeqAccess, Visitor};
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+/// The most that a number takes in `postcard`.
+pub(crate) const MOST_NUMBER_BYTES: usize = 10;
 
 /// In `postcard`, and in no other format, it is written and read as a `Vec` of its items is.
 #[derive(Clone, PartialEq, Eq)]
@@ -50,8 +54,34 @@ impl<T: Serialize + DeserializeOwned> Encoded<T> {
 }
 
 /// Appends a value's stored form.
-pub(crate) fn put(bytes: &mut Vec<u8>, value: &impl Serialize) {
-    *bytes = postcard::to_extend(value, std::mem::take(bytes)).expect("a vector takes any bytes");
+pub fn put(bytes: &mut Vec<u8>, value: &impl Serialize) {
+    postcard::serialize_with_flavor(value, Appending(bytes)).expect("a vector takes any bytes");
+}
+
+/// Stored forms are mostly numbers, and a call to copy a few bytes that were just written takes longer than a loop.
+struct Appending<'a>(&'a mut Vec<u8>);
+
+impl Flavor for Appending<'_> {
+    type Output = ();
+
+    #[inline(always)]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match bytes.len() <= MOST_NUMBER_BYTES {
+            true => bytes.iter().for_each(|&byte| self.0.push(byte)),
+            false => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 /// How many bytes that has.

@@ -60,3 +60,21 @@ fn nor_however_many_have_written_the_value_that_shows() {
 fn nor_however_many_are_in_its_cut() {
     assert_bounded(costs(500, |_| Author::SECRET, |run| run as i64));
 }
+
+#[test]
+fn the_frames_between_a_wide_drags_first_and_last_are_not_watched() {
+    let looks = [2, 20].map(|frames| {
+        let (mut layout, mut trailing) = (Layout::new(), Trailing::new());
+        let shapes = Vec::from_iter((0..300).map(|nth| format!("S{nth}")));
+        let create =
+            |shape: &String| Request::Create { shape: shape.clone(), kind: "box".into(), values: Vec::new() };
+        let made = Request::Batch(shapes.iter().map(create).collect());
+        for request in [made].into_iter().chain(vec![Request::Move { shapes, dx: 1, dy: 1 }; frames]) {
+            trailing.add(layout.author(Writer::from_random(1), 1, &request).unwrap().edit);
+        }
+        let before = LOOKS.get();
+        trailing.cut(layout.latest_time(), Some(Retention::ALL), &mut BTreeMap::new()).unwrap();
+        LOOKS.get() - before
+    });
+    assert_eq!(looks[0], looks[1]);
+}

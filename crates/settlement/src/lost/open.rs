@@ -125,12 +125,13 @@ pub(super) fn watched_in(
 }
 
 impl Open {
-    /// Takes in an edit's writes. Those that it names itself only replace their person's earlier ones.
-    pub fn take_writes(&mut self, edit: &Edit, rules: Rules, sure: bool) {
+    /// Takes in an edit's writes. Those that it names itself only replace their person's earlier ones. Returns whether
+    /// nobody else has an open write of any of those attributes.
+    pub fn take_writes(&mut self, edit: &Edit, rules: Rules, sure: bool) -> bool {
         let restores = rules > Rules::Level6 && loft_layout::restores_work(&edit.ops);
         let (here, is_watched) = (edit.priority(), edit.has_names());
         let mut own = edit.named().filter(|run| run.start().with_part(0) == here).peekable();
-        let mut ahead = watched_in(edit, restores).map(|(_, shape, ..)| shape);
+        let (mut ahead, mut is_alone) = (watched_in(edit, restores).map(|(_, shape, ..)| shape), true);
         for (nth, (priority, shape, field, value)) in watched_in(edit, restores).enumerate() {
             if edit.ops.len() > FETCHED_OPS && nth % FETCHED_OPS == 0 {
                 self.fetch(&SmallVec::<[_; FETCHED_OPS]>::from_iter(ahead.by_ref().take(FETCHED_OPS)));
@@ -143,9 +144,10 @@ impl Open {
                 sure,
                 later: Vec::new(),
             });
-            self.replace(shape, field, priority, write, rules);
+            is_alone &= self.replace(shape, field, priority, write, rules);
         }
         self.shorten_listings();
+        is_alone
     }
 
     /// Brings some shapes' writes into the cache, one step for all at a time.
@@ -161,8 +163,17 @@ impl Open {
     }
 
     /// Ends its person's earlier write of an attribute. The new one takes that place, unless they have a later one there already.
-    fn replace(&mut self, shape: Id, field: &Field, new: Priority, mut write: Option<Write>, rules: Rules) {
+    /// Returns whether it is sure that nobody else has one.
+    fn replace(
+        &mut self,
+        shape: Id,
+        field: &Field,
+        new: Priority,
+        mut write: Option<Write>,
+        rules: Rules,
+    ) -> bool {
         let (mut earlier, mut there) = (SmallVec::<[_; 1]>::new(), self.shapes.get_mut(&shape));
+        let mut is_alone = true;
         if let Some(shelf) = &mut there {
             let own = new.writer_number();
             let writers = if rules < Rules::Level8 { own..=own } else { writers_like(new.writer()) };
@@ -170,6 +181,7 @@ impl Open {
                 earlier.extend((other < new).then_some(other));
                 write.take_if(|_| other > new);
             }
+            is_alone = shelf.count_of(field) == Some(earlier.len());
             if rules < Rules::Level8 {
                 shelf.note_later(field, new);
                 self.has_later = true;
@@ -184,11 +196,13 @@ impl Open {
                 self.echoed.extend(shelf.alike(&write).any(|it| it != old).then_some(shape));
                 self.size_bytes += write.size_bytes();
                 let replaced = shelf.swap(old, new, write).expect("it was just found");
-                return self.unlist(old, &replaced);
+                self.unlist(old, &replaced);
+                return is_alone;
             }
             self.insert(new, write);
         }
         earlier.into_iter().for_each(|earlier| drop(self.remove_from(shape, earlier)));
+        is_alone
     }
 
     pub fn insert(&mut self, priority: Priority, write: Write) {

@@ -1,5 +1,6 @@
 //! The rule as the trailing copy applies it. It is shown each edit before that is settled, and the layout after each cut.
 
+mod drags;
 mod ending;
 mod rejudging;
 mod vacating;
@@ -8,6 +9,7 @@ mod winners;
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use loft_layout::{
     Edit, Field, Id, Layout, Op, Piece, Priority, Reason, Rejection, Subject, Template, Writer, WrittenBy,
@@ -15,6 +17,7 @@ use loft_layout::{
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
+use self::drags::Drag;
 pub(crate) use self::vacating::GivenUp;
 use super::causes::Causes;
 use super::open::{Open, Place, Rules, Write, watched_in};
@@ -67,6 +70,9 @@ pub(crate) struct Recorder {
     cut: Cut,
     #[serde(skip)]
     stirred: Stirred,
+    /// Those of the step in hand.
+    #[serde(skip)]
+    drags: Vec<Drag>,
     /// A checkpoint has it apart from the rest.
     #[serde(skip)]
     pub aftermath: Aftermath,
@@ -118,6 +124,7 @@ pub(crate) enum Timing {
 }
 
 /// What is needed of an edit while its ops are settled.
+#[derive(Default)]
 pub(crate) struct Reading<'a> {
     /// What it names of itself, if it deletes anything.
     own_names: Vec<RangeInclusive<Priority>>,
@@ -258,6 +265,7 @@ impl Recorder {
 
     /// Call it once a step's edits are settled.
     pub fn end_step(&mut self) {
+        self.end_drags();
         self.open.end_step();
     }
 
@@ -321,15 +329,22 @@ impl Recorder {
         self.cut.rules == Rules::Level8
     }
 
-    /// Takes in an edit that is about to be settled. The shapes that it deletes must be up to date.
+    /// Takes in an edit that is about to be settled. The shapes that it deletes must be up to date. It `is_repeat` if it is
+    /// a frame that writes what its writer's last one did.
     pub fn begin<'a>(
         &mut self,
         layout: &Layout,
-        edit: &'a Edit,
-        timing: Timing,
+        edit: &'a Arc<Edit>,
+        (timing, is_repeat): (Timing, bool),
         rejected: &BTreeSet<Id>,
     ) -> Reading<'a> {
         let (here, sure) = (edit.priority(), timing != Timing::Belated);
+        let may_drag = timing == Timing::OnTime && self.cut.rules == Rules::Level8 && !layout.has_seen(here);
+        match may_drag {
+            true if is_repeat && self.continue_drag(edit) => return Reading { sure, ..Reading::default() },
+            true => self.end_drags_met_by(layout, edit),
+            false => self.end_drags(),
+        }
         if let Some(had) = edit.rulings_had().filter(|_| self.cut.rules == Rules::Level8) {
             let is_void =
                 LazyCell::new(|| is_void(edit, rejected) || self.cut.moving.contains(&edit.span().start));
@@ -339,7 +354,7 @@ impl Recorder {
         let named = self.take_names(layout, edit, rejected);
         let mut needs_replay = timing != Timing::OnTime && !covers_all(edit, &named);
         let restores = !self.cut.is_at_level_6() && loft_layout::restores_work(&edit.ops);
-        self.open.take_writes(edit, self.cut.rules, sure);
+        let is_alone = self.open.take_writes(edit, self.cut.rules, sure);
         let early = self.early.extract_if(here..=here.with_part(Priority::MAX_PART), |_, _| true);
         for (first, last) in Vec::from_iter(early) {
             given_up.extend(self.named_early(first..=last));
@@ -348,7 +363,10 @@ impl Recorder {
         if self.cut.rules == Rules::Level8 {
             self.note_returns(edit, timing != Timing::OnTime);
         }
-        self.note_writes(layout, edit, restores);
+        let is_noted_for_good = self.note_writes(layout, edit, restores);
+        if may_drag && is_alone && is_noted_for_good && edit.is_frame() {
+            self.begin_drag(edit);
+        }
         self.bury(layout, edit, sure);
         let template = |op: &'a Op| if let Op::Template(it) = op { Some(&**it) } else { None };
         let deletes = edit.deletions().next().is_some();
@@ -367,31 +385,34 @@ impl Recorder {
         }
     }
 
-    /// Notes the writes of an edit that may close their person's entries.
-    fn note_writes(&mut self, layout: &Layout, edit: &Edit, restores: bool) {
+    /// Notes the writes of an edit that may close their person's entries. Returns whether its writer's next of the same
+    /// attributes would add nothing.
+    fn note_writes(&mut self, layout: &Layout, edit: &Edit, restores: bool) -> bool {
         let (Cut { rules, wrote, wrote_on_lines, .. }, mut last) = (&mut self.cut, None);
-        let (mut is_here, mut origin) = (false, None);
+        let (mut is_here, mut origin, mut contests, mut is_for_good) = (false, None, None, true);
         for (write, shape, field, _) in watched_in(edit, restores) {
             self.aftermath.lost.supersede(shape, field, write, *rules);
             if last.replace(shape) != Some(shape) {
                 self.stirred.shapes.insert(shape);
                 is_here = layout.shape_with(shape).is_some();
                 origin = self.lines.origin_of(layout, shape);
+                contests = self.contests.get_mut(&shape);
             }
             match (origin, *rules) {
                 (Some(origin), Rules::Level7) => note_write(wrote, (origin, field.clone()), write),
                 (Some(origin), Rules::Level8) => note_write(wrote_on_lines, (origin, field.clone()), write),
                 _ => {}
             }
-            let is_due = match self.contests.get_mut(&shape).and_then(|fields| fields.get_mut(field)) {
-                Some(it) if write > it.newest_lost => it.told.replace(edit.writer) != Some(edit.writer),
-                Some(_) => true,
-                None => !is_here,
-            };
+            let contest = contests.as_mut().and_then(|fields| fields.get_mut(field));
+            let is_older = contest.as_ref().is_some_and(|it| write <= it.newest_lost);
+            is_for_good &= is_here && origin.is_none() && !is_older;
+            let is_due =
+                contest.map_or(!is_here, |it| is_older || it.told.replace(edit.writer) != Some(edit.writer));
             if is_due {
                 note_write(wrote, (shape, field.clone()), write);
             }
         }
+        is_for_good
     }
 
     /// Once an edit is settled, watches again the colleagues' writes that it has named and not displaced, unless a replay is to.
@@ -439,6 +460,7 @@ impl Recorder {
     }
 
     fn watch_again(&mut self, priority: Priority, write: Write) {
+        self.end_drags();
         if [&self.open, &self.aftermath.lost].iter().all(|it| it.get(priority).is_none()) {
             self.stirred.shapes.insert(write.place.0);
             self.cut.spared.insert(priority);

@@ -82,6 +82,11 @@ impl Shelf {
         few.map(|it| (it.0, &it.1)).chain(crowded.map(|(key, write)| (key.1, write))).map(looked_at)
     }
 
+    /// How many are of an attribute, unless that would take a look through a crowd.
+    pub fn count_of(&self, field: &Field) -> Option<usize> {
+        self.crowd.is_none().then(|| self.few.iter().filter(|it| it.1.place.1 == *field).count())
+    }
+
     /// Those with a write's attribute and value.
     pub fn alike(&self, write: &Write) -> impl Iterator<Item = Priority> {
         let few = self.few.iter().filter(|(_, it)| it.place.1 == write.place.1 && it.value == write.value);

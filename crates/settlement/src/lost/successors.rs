@@ -51,7 +51,7 @@ impl Overdue {
         let places = BTreeSet::from_iter(outranked.into_iter().map(|((place, _), _)| place));
         annals.read_from(earliest.time(), library, |chapter| {
             let is_wanted = |place: &Place| places.contains(place) || self.origins.contains_key(&place.0);
-            if !chapter.notes()?.writes.keys().any(is_wanted) {
+            if !chapter.notes()?.writes.iter().any(|it| is_wanted(&it.0)) {
                 return Ok(());
             }
             for mut edits in [chapter.overdue, chapter.on_time] {

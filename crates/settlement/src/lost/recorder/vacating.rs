@@ -58,6 +58,7 @@ impl Recorder {
 
     /// Stops watching the writes of an edit that is about to be made again.
     pub fn forget_writes(&mut self, edit: &Edit) {
+        self.end_drags();
         let span = edit.span();
         for writes in [&mut self.open, &mut self.aftermath.lost] {
             writes.take_name(span.start..=span.end.with_part(span.end.part() - 1));
