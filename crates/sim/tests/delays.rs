@@ -17,6 +17,7 @@ const DIRECT: Setting = Setting {
     single: false,
     feed_interval_per_copy_us: None,
     beat_us: 0,
+    seed: 0,
 };
 
 #[test]
@@ -100,9 +101,20 @@ fn copies_on_a_host_that_takes_few_packets_get_fewer_and_keep_up() {
 
 #[test]
 fn so_they_do_whatever_their_number_and_no_queue_stands() {
+    check_a_host_of_few_packets(0);
+}
+
+/// A known issue: the throttle misses its limits on some dice.
+#[test]
+#[should_panic(expected = "copies: ")]
+fn and_whatever_the_dice() {
+    (1..=20).for_each(check_a_host_of_few_packets);
+}
+
+fn check_a_host_of_few_packets(seed: u32) {
     for copies in [69, 72, 78, 81] {
         let delays =
-            measure(Setting { copies, seconds: 1, host_packets: Some(4_000), ..DIRECT }, Trouble::Calm);
+            measure(Setting { copies, seconds: 1, host_packets: Some(4_000), seed, ..DIRECT }, Trouble::Calm);
         assert!(delays.within_us(990) < 80 * MS, "{copies} copies: {}", delays.within_us(990));
         assert!(delays.queue_us < 40 * MS, "{copies} copies: {}", delays.queue_us);
     }
@@ -151,11 +163,22 @@ fn a_line_of_one_megabit_keeps_up_with_the_peak() {
 
 #[test]
 fn a_line_that_cannot_keep_up_stays_at_work_and_is_named() {
+    check_a_line_that_cannot_keep_up(0);
+}
+
+/// A known issue: such a line misses its limits on some dice.
+#[test]
+#[should_panic(expected = "TCP")]
+fn so_it_does_whatever_the_dice() {
+    (1..=20).for_each(check_a_line_that_cannot_keep_up);
+}
+
+fn check_a_line_that_cannot_keep_up(seed: u32) {
     const MBIT: f64 = 0.3;
     /// What one path takes with its reports, on a line that has room.
     const NEEDED_MBIT: f64 = 0.4;
     for (tcp, seconds) in [(false, 4), (false, 8), (true, 4), (true, 8)] {
-        let delays = measure(Setting { mbit: Some(MBIT), tcp, seconds, ..PEAK }, Trouble::Calm);
+        let delays = measure(Setting { mbit: Some(MBIT), tcp, seconds, seed, ..PEAK }, Trouble::Calm);
         let case = format!("TCP {tcp} for {seconds} s: {:?}", delays.lines);
 
         // Reports take a third of the line, and answers overlap. TCP's packets are larger, and it also sends what has gone stale.

@@ -94,9 +94,17 @@ pub struct Setting {
     /// The beat of every node, as if all were short of processor time.
     #[arg(long, default_value_t = 0)]
     pub beat_us: u64,
+    /// Which dice decide the traffic and each packet's luck.
+    #[arg(long, default_value_t = 0)]
+    pub seed: u32,
 }
 
 impl Setting {
+    /// One of a run's few sets.
+    fn dice(&self, nth: u64) -> Dice {
+        Dice::new(u64::from(self.seed) << 32 | nth)
+    }
+
     fn beat(&self) -> loft_server::Beat {
         loft_server::Beat { period_us: self.beat_us }
     }
@@ -185,7 +193,7 @@ pub fn measure(setting: Setting, trouble: Trouble) -> Delays {
         setting,
         hosts: Vec::new(),
         paths: Paths::new(setting, trouble),
-        dice: Dice::new(3),
+        dice: setting.dice(3),
         uplinks: FxHashSet::default(),
         travelling: FxHashMap::default(),
         unsaved: FxHashMap::default(),
@@ -200,7 +208,7 @@ pub fn measure(setting: Setting, trouble: Trouble) -> Delays {
     (first..run.hosts.len()).for_each(|copy| run.edit(copy, false));
     run.until(TRAFFIC_US);
 
-    let (mut dice, stop_us) = (Dice::new(1), START_US + setting.seconds * SECOND);
+    let (mut dice, stop_us) = (setting.dice(1), START_US + setting.seconds * SECOND);
     let [before, after] = [stop_us.midpoint(START_US), stop_us].map(|end_us| {
         run.paths.queue_us = 0;
         while run.paths.now_us() < end_us {

@@ -83,7 +83,7 @@ impl Paths {
     pub fn new(setting: Setting, trouble: Trouble) -> Self {
         let (connections, by_link, peers_busy_us, packets, bytes, wan) = Default::default();
         let (queue, dice, first_copy) =
-            (Queue::new(), Dice::new(2), setting.servers() + setting.sites * setting.relays);
+            (Queue::new(), setting.dice(2), setting.servers() + setting.sites * setting.relays);
         let (least_us, most_us) = if setting.far_flung { (20 * MS, 300 * MS) } else { (80 * MS, 80 * MS) };
         let round_trips_us = spread(setting.sites, least_us, most_us).collect();
         let mut paths = Self {
@@ -92,7 +92,7 @@ impl Paths {
             first_copy,
             queue,
             dice,
-            echo_dice: Dice::new(3),
+            echo_dice: setting.dice(3),
             connections,
             by_link,
             peers_busy_us,
