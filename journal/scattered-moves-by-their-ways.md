@@ -17,7 +17,7 @@ We counted what one solve does. Two guesses were wrong.
 | ms, the first move; the sixth | before | after | floor |
 |---|--:|--:|--:|
 | decoding | 0.5; 0.6 | 0.5; 0.6 | 0.2 |
-| finding 5,000 shapes and storing 20,000 writes | 3.8; 3.6 | 3.8; 3.6, and a fifth less with asking | 0.8 |
+| finding 5,000 shapes and storing 20,000 writes | 3.8; 3.6 | 3.8; 3.6, and about a fifth less by asking ahead | 0.8 |
 | planning and values | 66; 21 | 5.5; 3.5 | 1.5 |
 
 ## What was built
@@ -52,6 +52,13 @@ We feared that turning a long chain link by link would lose to a part's list of 
 | `Chain/Rigid/Fight`, the same | 4.4 | 0.9 |
 | all 336 cases, the same | 3,037 | 2,792 |
 
+**Asking ahead.** Fetching a chunk's wishes read each place and waited, with a branch on whether the cell had been written. It now asks for each step of all 64 without waiting.
+With the caches emptied, 80 frames of 20,000 writes took 195 and 138 ms to store where they took 320 and 182, and six scattered moves 23 and 24 for 28 and 34.
+Asking a fixed distance ahead of each write was no quicker than by chunks. Asking for the indexes of a paste's or a deletion's ids gained nothing that showed.
+
+**On real copies** (`copies=6,scatter`, one server a site, 12 cores that builds also used, seed 4101, by turns), the first three steps took small edits' p99 from 277 and 260 ms to 172 and 118. **The target of 84 is missed.**
+A trace had receivers stand still for 13 to 21 ms, and the author for 45 to 85, of which the solve is about a sixth.
+
 ## Relinking
 
 A real receiver took 7 to 13 ms for 1,666 new gaps, where a replay takes 5.7 with the caches emptied. Its profile is the same, and flat: the rest is colder memory, and the reserve.
@@ -82,5 +89,5 @@ an opened layout is no slower. Joining in steps would remove it, but needs two a
 | a scattered move | 9 to 15 ms, and 13 to 21 on a real copy | Three passes over about 100,000 cache lines: storing, choosing sources, and moving slots. One pass could save a third, but would change sources before the solve |
 | a receiver's paste; deletion | 12; 7 | Flat: no function has more than 7% of a paste. Hashing and removing 20,000 ids is a third of a deletion |
 | a frame of 20,000 writes | 2 to 3 | 27 ns a write for decoding, and ten cache lines for each pipe |
-| knots | 25 to 40 ms a second | Each ripple runs its lines, at 4 ns each when they are in the cache. Fewer solves would help, and no quicker one |
+| knots | 20 to 40 ms a second | Each ripple runs its lines, at 4 ns each when they are in the cache. Fewer solves would help, and no quicker one |
 | sums in a large group | 33 ms for a move of 2,000 | Each part has choices, so each is walked for each of its ends |

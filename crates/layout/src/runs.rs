@@ -91,9 +91,7 @@ impl Layout {
             _ => None,
         });
         let kept = removals.clone().filter_map(|(_, keep)| Some(keep?.shape.resolve(edit)));
-        std::hint::black_box(
-            self.shapes.registry.guess(kept).iter().fold(0, |sum, &it| sum ^ self.shapes.id(it).part()),
-        );
+        self.shapes.fetch(kept);
         let strays = self.constraints.guess(removals.map(|(id, _)| id));
         self.constraints.fetch(strays.iter().map(|&slot| self.constraints.given_name(slot)));
     }

@@ -134,19 +134,16 @@ impl Shapes {
 
     /// Finds up to 64 identities, one step for all at a time, so that their waits for memory overlap.
     pub fn find_all(&self, landmarks: &mut Landmarks, ids: &[Id], slots: &mut [Option<u32>]) {
-        let mut sum = 0;
         for (slot, &id) in slots.iter_mut().zip(ids) {
             *slot = landmarks.guess(id).filter(|&slot| slot < self.slab.slots());
-            sum ^= slot.map_or(0, |slot| self.slab[slot].tag);
+            slot.iter().for_each(|&slot| loft_solver::ask(&self.slab[slot]));
         }
         let is_missed = |at: usize| !slots[at].is_some_and(|slot| self.holds(slot, ids[at]));
         let missed = (0..ids.len()).fold(0, |set, at| set | u64::from(is_missed(at)) << at);
         let (mut last, mut finger) = (Id::default(), Finger::default());
         let far =
             places(missed).map(|at| ids[at]).filter(|&id| !are_near(std::mem::replace(&mut last, id), id));
-        std::hint::black_box(
-            self.registry.guess(far).iter().fold(sum, |sum, &slot| sum ^ self.slab[slot].tag),
-        );
+        self.fetch(far);
         for at in places(missed) {
             slots[at] = self.find_near(&mut finger, ids[at]).inspect(|&slot| landmarks.note(ids[at], slot));
         }

@@ -6,8 +6,6 @@
 //!
 //! Nothing is changed.
 
-use std::hint::black_box;
-
 use smallvec::SmallVec;
 
 use crate::slab::NONE;
@@ -36,12 +34,6 @@ fn step<T: Copy, U>(from: &[T], mut onward: impl FnMut(T) -> Option<U>) -> Chain
         next.push(found);
     }
     next
-}
-
-/// The last step of many chains, which waits for them.
-#[inline(always)]
-fn fetch<T: Copy>(from: &[T], read: impl Fn(T) -> u32) {
-    black_box(from.iter().fold(0, |sum, &item| sum ^ read(item)));
 }
 
 fn some(handle: u32) -> Option<u32> {
@@ -75,17 +67,31 @@ impl Solver {
         self.fetch_terms(&ports);
     }
 
-    /// Fetches some nodes, with their wishes.
+    /// Asks for some cells with their wishes, nodes, parts and bodies.
+    #[inline]
+    pub(crate) fn fetch_cells(&self, cells: impl Iterator<Item = Attr> + Clone) {
+        let attributes = &self.graph.attributes;
+        cells.clone().for_each(|cell| attributes.ask_cell(cell));
+        for cell in cells.clone() {
+            attributes.ask_write(cell);
+            attributes.node(cell).into_iter().for_each(|node| _ = self.ask_node(node));
+        }
+        for cell in cells {
+            attributes.ask_origin(cell);
+            attributes.node(cell).into_iter().for_each(|node| _ = self.ask_beyond_node(node));
+        }
+    }
+
+    /// The same, given the nodes.
     pub(crate) fn fetch_wishes_of(&self, nodes: impl Iterator<Item = u32>) {
-        let attrs =
-            smallvec::SmallVec::<[_; 2 * FETCHED]>::from_iter(nodes.map(|it| self.graph.nodes[it].attr()));
-        fetch(&attrs, |attr| self.is_text(attr).into());
-        fetch(&attrs, |attr| self.written(attr).1.part());
+        let nodes = Chains::from_iter(nodes.map(|it| self.ask_node(it)));
+        self.fetch_cells(nodes.iter().map(|&node| self.graph.nodes[node].attr()));
     }
 
     /// Fetches what gives some bodies' entries their values: a wish, or a driver and its inputs.
     pub(crate) fn fetch_entries(&self, bodies: &[u32]) {
         let bodies = step(bodies, |body| Some(&self.bodies.slab[body]).filter(|it| it.dirty));
+        bodies.iter().for_each(|body| self.bodies.lines.slots.ask(body.slot));
         let drivers = step(&bodies, |body| some(body.driver).inspect(|&it| ask(&self.graph.constraints[it])));
         self.fetch_wishes_of(bodies.iter().map(|body| body.entry));
         self.fetch_terms(&drivers);
@@ -125,11 +131,14 @@ impl Solver {
 
     /// Asks for some nodes' parts and bodies, and returns the bodies.
     fn ask_beyond_nodes(&self, nodes: &[u32]) -> Chains<u32> {
-        step(nodes, |node| {
-            let node = &self.graph.nodes[node];
-            ask(&self.groups.parts.slab[node.part]);
-            ask(&self.bodies.slab[node.body]);
-            Some(node.body)
-        })
+        step(nodes, |node| Some(self.ask_beyond_node(node)))
+    }
+
+    #[inline]
+    fn ask_beyond_node(&self, node: u32) -> u32 {
+        let node = &self.graph.nodes[node];
+        ask(&self.groups.parts.slab[node.part]);
+        ask(&self.bodies.slab[node.body]);
+        node.body
     }
 }

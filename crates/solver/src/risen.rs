@@ -46,18 +46,7 @@ impl Solver {
                 let data = attrs.iter().filter(|attr| !attr.is_cell());
                 self.columns().fetch(data.map(|attr| (attr.0, crate::Column(attr.1))));
             }
-            let (mut nodes, mut sum) = ([PASSIVE; FETCHED], 0);
-            let nodes = &mut nodes[..attrs.len()];
-            nodes
-                .iter_mut()
-                .zip(attrs)
-                .for_each(|(node, &attr)| *node = self.node_of(attr).unwrap_or(PASSIVE));
-            nodes.iter().for_each(|&node| sum ^= self.graph.nodes[node].part);
-            attrs.iter().for_each(|&attr| sum ^= self.written(attr).1.part());
-            for node in nodes.iter().map(|&node| &self.graph.nodes[node]) {
-                sum ^= self.bodies.slab[node.body].entry ^ self.groups.parts.group(node.part);
-            }
-            std::hint::black_box(sum);
+            self.fetch_cells(attrs.iter().copied().filter(|attr| attr.is_cell()));
         }
     }
 

@@ -52,10 +52,8 @@ impl Solver {
         debug_assert!(writes.is_sorted_by_key(|write| write.part));
         let newer = self.bodies_defined_since(edit);
         let [mut bodies, mut parts] = [(); 2].map(|()| Met::new(writes.len()));
-        let mut cells = [Attr::of_cell(0); FETCHED];
         for writes in writes.rchunks(FETCHED) {
-            cells.iter_mut().zip(writes).for_each(|(cell, write)| *cell = Attr::of_cell(write.cell));
-            self.fetch_wishes(&cells[..writes.len()]);
+            self.fetch_cells(writes.iter().rev().map(|write| Attr::of_cell(write.cell)));
             for &CellWrite { cell, part, value } in writes.iter().rev() {
                 let (attr, priority, attributes) =
                     (Attr::of_cell(cell), edit.with_part(part), &mut self.graph.attributes);
