@@ -67,6 +67,8 @@ fn work(random: &mut ChaCha8Rng) -> Vec<Edit> {
         dragged: Vec::new(),
     });
     let (mut at, has_gestures) = (0, random.random());
+    // In a cut of several seconds the open writes are also looked at on the way.
+    let unit_us = if random.random() { 1 } else { 20_000 };
     for step in 1..150 {
         at = if random.random() { at } else { random.random_range(0..copies.len()) };
         let Copy { layout, writer, heard, dragged } = &mut copies[at];
@@ -83,9 +85,8 @@ fn work(random: &mut ChaCha8Rng) -> Vec<Edit> {
             let frame = Request::Move { shapes: dragged.clone(), dx: random.random_range(-1..2), dy: 1 };
             if has_gestures { Request::Batch(vec![gesture, frame]) } else { frame }
         };
-        let Ok(authored) = layout.author(*writer, 10 * step + random.random_range(0..15), &request) else {
-            continue;
-        };
+        let now_us = unit_us * (10 * step + random.random_range(0..15));
+        let Ok(authored) = layout.author(*writer, now_us, &request) else { continue };
         let mut edit = authored.edit;
         if matches!(edit.ops.last(), Some(Op::Names(_))) {
             edit.ops.push(Op::HadRulings(random.random_range(0..20)));

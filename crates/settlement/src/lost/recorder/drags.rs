@@ -82,6 +82,7 @@ impl Recorder {
         met.into_iter().for_each(|it| self.end_drag(it));
     }
 
+    /// Call it before anything else in a step reads or changes the open writes.
     pub(super) fn end_drags(&mut self) {
         std::mem::take(&mut self.drags).into_iter().for_each(|it| self.end_drag(it));
     }

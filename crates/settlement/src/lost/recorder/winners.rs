@@ -45,6 +45,7 @@ impl Recorder {
 
     /// Takes the layout solved.
     pub fn note_winners(&mut self, layout: &mut Layout) {
+        self.end_drags();
         for at in self.stirred.fallen_since(layout, &self.open) {
             let write = self.open.get(at).expect("it is open");
             let first = || (write.place.0, reading::winner(layout, at, write));
