@@ -40,6 +40,23 @@ impl Bench {
         follower
     }
 
+    fn text(&mut self) -> Attr {
+        let priority = self.priority();
+        self.solver.add_attributes(0, priority, &[(0, true)])
+    }
+
+    /// As in a layout that is being opened.
+    fn store(&mut self, relation: Relation, attrs: &[Attr]) {
+        let (priority, relation) = (self.priority(), self.solver.add_relation(relation));
+        self.solver.store_constraint(priority, relation, 0, attrs);
+    }
+
+    fn stored_follower(&mut self, relation: Relation, inputs: &[Attr]) -> Attr {
+        let follower = self.number();
+        self.store(relation, &[&[follower], inputs].concat());
+        follower
+    }
+
     /// The effort of one step of a drag.
     fn drag(&mut self, attr: Attr) -> u64 {
         self.solver.solve();
@@ -171,22 +188,34 @@ fn a_resize_between_two_nodes_that_thousands_follow_moves_a_slot() {
 #[test]
 fn the_first_move_after_opening_settles_only_what_is_written() {
     let mut bench = Bench::new();
-    let store = |bench: &mut Bench, relation, inputs: &[Attr]| {
-        let (follower, priority) = (bench.number(), bench.priority());
-        let relation = bench.solver.add_relation(relation);
-        bench.solver.store_constraint(priority, relation, 0, &[&[follower], inputs].concat());
-        follower
-    };
     let (first, bore) = (bench.number(), bench.number());
-    let other_bore = store(&mut bench, linear(&[1, -1], 2), &[bore]);
+    let other_bore = bench.stored_follower(linear(&[1, -1], 2), &[bore]);
     (0..100).fold(first, |before, _| {
-        let height = store(&mut bench, linear(&[1, -1], 1), &[other_bore]);
-        let valve = store(&mut bench, linear(&[2, -2, 1], 1), &[before, height]);
-        store(&mut bench, linear(&[1, -1], 1), &[valve]);
-        store(&mut bench, linear(&[1, -1], 2), &[before])
+        let height = bench.stored_follower(linear(&[1, -1], 1), &[other_bore]);
+        let valve = bench.stored_follower(linear(&[2, -2, 1], 1), &[before, height]);
+        bench.stored_follower(linear(&[1, -1], 1), &[valve]);
+        bench.stored_follower(linear(&[1, -1], 2), &[before])
     });
     assert!(bench.solver.activate_together(&[], |_, attr| ![bore, other_bore].contains(&attr)));
     assert_eq!(bench.drag(first), 2);
     bench.drag(bore);
+    bench.solver.self_check().unwrap();
+}
+
+#[test]
+fn one_of_thousands_of_captions_follows_a_position_that_got_its_slot_at_opening() {
+    let mut bench = Bench::new();
+    let start = bench.number();
+    let end = bench.stored_follower(linear(&[1, -1], 2), &[start]);
+    let [title, copy, dimension] = [(); 3].map(|()| bench.text());
+    bench.store(linear(&[1, -1], 2), &[copy, title]);
+    for _ in 0..Tuning::SHIPPED.large_group() {
+        let caption = bench.text();
+        bench.store(Relation::formula(vec![Step::AppendTerm(1)], true), &[caption, copy]);
+    }
+    let steps = vec![Step::AppendTerm(1), Step::Term(2), Step::AppendNumber];
+    bench.store(Relation::formula(steps, true), &[dimension, copy, end]);
+    assert!(bench.solver.activate_together(&[], |_, _| true));
+    bench.drag(start);
     bench.solver.self_check().unwrap();
 }
