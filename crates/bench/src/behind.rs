@@ -58,9 +58,12 @@ pub struct Costs {
     pub authoring: Duration,
 }
 
+/// What a server feeds a copy.
 #[derive(Clone)]
-enum Fed {
+pub enum Fed {
+    /// An edit, in a batch of its own.
     Edit(Bytes),
+    /// A ruling.
     Ruling(Bytes),
 }
 
@@ -132,7 +135,7 @@ impl Traffic {
         lag_us: u64,
         meter: Meter,
     ) -> Result<(Made, [u8; 32])> {
-        let (mut copy, link) = self.open(lag_us)?;
+        let (mut copy, link) = open(&self.snapshot, lag_us)?;
         let (mut own, mut others) = (VecDeque::from_iter(own), VecDeque::from_iter(&self.others));
         let (mut coming, mut made, mut vector) = (VecDeque::from(more.0), Made::default(), Vector::default());
         // Both copies run for as long.
@@ -168,29 +171,30 @@ impl Traffic {
         ensure!(copy.unsaved() == 0, "the copy has not had its own edits back");
         Ok((made, copy.layout().digest()))
     }
+}
 
-    /// Copies with different seeds have different writers.
-    fn open(&self, seed: u64) -> Result<(LocalCopy, Link)> {
-        let config = Config { has_second: false, stall_us: 10 * LAG_US, ..Config::new("main", "", 1, seed) };
-        let mut copy = LocalCopy::new(config, Vec::new(), 0)?;
-        copy.advance(0);
-        let Action::Connect { link, hello, .. } = copy.poll_action().context("the copy did not dial")? else {
-            bail!("the copy did not begin by dialling")
-        };
-        let messages = [
-            ToCopy::Welcome { time_us: START_US, last_seqs: vec![0; Hello::decode(&hello)?.writers.len()] },
-            ToCopy::Snapshot { vector: Vector::default(), layout: self.snapshot.clone(), mended_upto: 0 },
-            ToCopy::CaughtUp,
-        ];
-        messages.iter().flat_map(loft_wire::encode).for_each(|frame| copy.handle_frame(0, link, &frame));
-        copy.advance(0);
-        ensure!(copy.is_ready(), "the copy did not open");
-        Ok((copy, link))
-    }
+/// A running copy of a layout, with its connection. Copies with different seeds have different writers.
+pub fn open(snapshot: &Bytes, seed: u64) -> Result<(LocalCopy, Link)> {
+    let config = Config { has_second: false, stall_us: 10 * LAG_US, ..Config::new("main", "", 1, seed) };
+    let mut copy = LocalCopy::new(config, Vec::new(), 0)?;
+    copy.advance(0);
+    let Action::Connect { link, hello, .. } = copy.poll_action().context("the copy did not dial")? else {
+        bail!("the copy did not begin by dialling")
+    };
+    let messages = [
+        ToCopy::Welcome { time_us: START_US, last_seqs: vec![0; Hello::decode(&hello)?.writers.len()] },
+        ToCopy::Snapshot { vector: Vector::default(), layout: snapshot.clone(), mended_upto: 0 },
+        ToCopy::CaughtUp,
+    ];
+    messages.iter().flat_map(loft_wire::encode).for_each(|frame| copy.handle_frame(0, link, &frame));
+    copy.advance(0);
+    ensure!(copy.is_ready(), "the copy did not open");
+    Ok((copy, link))
 }
 
 impl Fed {
-    fn next_after(self, vector: &mut Vector) -> FeedItem {
+    /// The item that follows a vector, which is advanced past it.
+    pub fn next_after(self, vector: &mut Vector) -> FeedItem {
         match self {
             Self::Edit(edit) => {
                 let seq = vector.get(STREAM) + 1;

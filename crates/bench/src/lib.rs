@@ -2,6 +2,7 @@
 
 pub mod behind;
 pub mod heavy;
+pub mod kinds;
 pub mod sites;
 pub mod turns;
 
@@ -41,4 +42,11 @@ pub fn open(lines: impl Iterator<Item: Display>) -> Result<Layout> {
 /// The time that this thread has run for, which other work on the machine disturbs less than it does the clock.
 pub fn cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative")
+}
+
+/// Does some work, and adds its [processor time](cpu_time) to a sum.
+pub fn timed<T>(spent_ms: &mut f64, work: impl FnOnce() -> T) -> T {
+    let (start, result) = (cpu_time(), work());
+    *spent_ms += (cpu_time() - start).as_secs_f64() * 1e3;
+    result
 }

@@ -75,9 +75,21 @@ impl Pair {
 fn main() -> Result<()> {
     let Args { shapes, steps, only } = Args::parse();
     print!("{:10}", "ms");
-    ["press", "first step", "later step", "drop", "undo", "set all", "delete", "paste"]
-        .iter()
-        .for_each(|it| print!("{it:>14}"));
+    [
+        "press",
+        "first step",
+        "later step",
+        "drop",
+        "undo",
+        "set all",
+        "delete",
+        "paste",
+        "undo paste",
+        "undo delete",
+        "redo delete",
+    ]
+    .iter()
+    .for_each(|it| print!("{it:>14}"));
     println!();
     for form in FORMS.into_iter().filter(|form| only.as_ref().is_none_or(|it| it == form.0)) {
         let mut pair = Pair { editor: Editor::new(1), host: Solo::new(1), receiver: rows(form, shapes)? };
@@ -98,6 +110,11 @@ fn main() -> Result<()> {
             let (answer, time) = pair.call(call)?;
             ensure!(answer == true, "a gesture was refused");
             times.push(time);
+        }
+        for op in ["undo", "undo", "redo"] {
+            accept(&mut pair.host.layout);
+            accept(&mut pair.receiver);
+            times.push(pair.call(json!({"op": op}))?.1);
         }
         ensure!(pair.receiver.digest() == pair.host.layout.digest(), "the copies differ");
         print!("{:10}", form.0);
