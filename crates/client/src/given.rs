@@ -10,9 +10,9 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use loft_copy::{Event, LocalCopy, Matter, Memo, Renaming};
+use loft_layout::raw::Statement;
 use loft_layout::{
-    Handle, Id, Reason, Refusal, Request, Subject, Value, WrittenBy, attributes_in, identity_in,
-    split_attribute,
+    Handle, Id, Reason, Refusal, Request, Subject, Value, WrittenBy, identity_in, split_attribute,
 };
 use loft_settlement::lost::{Key, Thing, holder, namesakes};
 use loft_wire::Author;
@@ -34,23 +34,37 @@ pub(crate) struct Given {
 
 /// Calls `visit` with each id that a request looks up.
 fn visit_ids(request: &Request, visit: &mut impl FnMut(Thing, &str)) {
-    match request {
-        Request::Batch(items) => items.iter().for_each(|item| visit_ids(item, visit)),
-        Request::Set { values } => values
+    visit_texts(request, &mut |form, text| match form {
+        Form::Id(thing) => visit(thing, text),
+        Form::Attribute => split_attribute(text).iter().for_each(|it| visit(Thing::Shape, &it.0)),
+        Form::Equation => Statement::new(text)
             .iter()
-            .flat_map(|(name, _)| split_attribute(name))
-            .for_each(|it| visit(Thing::Shape, &it.0)),
+            .flat_map(Statement::attributes)
+            .for_each(|it| visit(Thing::Shape, it.0)),
+    })
+}
+
+/// How a text has ids.
+enum Form {
+    Id(Thing),
+    Attribute,
+    Equation,
+}
+
+/// Calls `visit` with each text that has such ids.
+fn visit_texts(request: &Request, visit: &mut impl FnMut(Form, &str)) {
+    match request {
+        Request::Batch(items) => items.iter().for_each(|item| visit_texts(item, visit)),
+        Request::Set { values } => values.iter().for_each(|(name, _)| visit(Form::Attribute, name)),
         Request::Move { shapes, .. } | Request::Freeze { shapes, .. } => {
-            shapes.iter().for_each(|shape| visit(Thing::Shape, shape))
+            shapes.iter().for_each(|shape| visit(Form::Id(Thing::Shape), shape))
         }
         Request::Define { eq: text, .. }
         | Request::Restate { eq: text, .. }
-        | Request::Check { rule: text, .. } => {
-            attributes_in(text).iter().flatten().for_each(|it| visit(Thing::Shape, &it.0))
-        }
-        Request::Delete { shape } => visit(Thing::Shape, shape),
-        Request::Remove { constraint } => visit(Thing::Constraint, constraint),
-        Request::Uncheck { check } => visit(Thing::Check, check),
+        | Request::Check { rule: text, .. } => visit(Form::Equation, text),
+        Request::Delete { shape } => visit(Form::Id(Thing::Shape), shape),
+        Request::Remove { constraint } => visit(Form::Id(Thing::Constraint), constraint),
+        Request::Uncheck { check } => visit(Form::Id(Thing::Check), check),
         _ => {}
     }
 }
@@ -156,10 +170,26 @@ impl Given {
         }
     }
 
+    /// Whether no id has passed to anybody, and a request has none that was derived. That spares reading its equations.
+    fn is_plain(&self, copy: &LocalCopy, request: &Request) -> bool {
+        let mut has_derived = false;
+        visit_texts(request, &mut |_, text| has_derived |= text.contains('~'));
+        !has_derived
+            && self.lost.is_empty()
+            && !copy.layout().raw().may_have_namesakes()
+            && [Thing::Shape, Thing::Constraint, Thing::Check]
+                .iter()
+                .all(|&it| copy.renamings(it).next().is_none())
+    }
+
     /// The request as its author means it, if that is not as it stands.
     pub(crate) fn meant(&mut self, copy: &LocalCopy, request: &Request) -> Option<Request> {
         // A first edit may be a whole import, and none came before it to give an id.
         copy.writers().next()?;
+        let (is_plain, heeded_before) = (self.is_plain(copy, request), self.heeded.len());
+        if is_plain && !cfg!(debug_assertions) {
+            return None;
+        }
         let heeded = RefCell::new(&mut self.heeded);
         let own = |thing, name: &str| {
             let is_meant = |id: Id| copy.is_own(id.writer()) && !heeded.borrow().contains(&id);
@@ -180,6 +210,7 @@ impl Given {
             heeded.borrow_mut().extend(used.map(|it| it.id));
             differs |= own(thing, name).is_some();
         });
+        debug_assert!(!is_plain || !differs && heeded.borrow().len() == heeded_before);
         differs.then(|| with_ids(request, &|thing, name| own(thing, name).unwrap_or_else(|| name.into())))
     }
 }

@@ -71,6 +71,12 @@ pub struct Applied {
     pub writer: Writer,
     /// Its number among the writer's edits.
     pub seq: u64,
+    /// Its time, which is part of the identity of all that it makes.
+    pub time_us: u64,
+    /// How many ops it has.
+    pub ops: usize,
+    /// How many of those await verdicts.
+    pub definitions: usize,
     /// How many attributes it changed.
     pub changed: usize,
     /// How many of its definitions did not hold, and so moved their follower.

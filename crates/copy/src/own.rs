@@ -5,8 +5,12 @@
 //! of the servers' record.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
 
-use loft_layout::{Edit, Id, Layout, Op, Rejection, Verdict, VerdictState, VerdictStates, Writer, WrittenBy};
+use loft_layout::{
+    ByEdit, Edit, Id, Layout, Op, Rejection, Verdict, VerdictState, VerdictStates, Writer, WrittenBy,
+};
 use loft_record::{Finding, Inbox};
 use loft_wire::Forked;
 
@@ -16,7 +20,8 @@ use crate::outbox::{Fate, Outbox, Unsaved};
 #[derive(Clone, Debug)]
 struct Awaited {
     subject: loft_layout::Subject,
-    name: String,
+    /// Where its id is among all those of its edit.
+    name: (Arc<str>, Range<u32>),
     /// The last sync that was asked for before it was made.
     after_sync: u64,
 }
@@ -31,7 +36,7 @@ pub(crate) struct Own {
     /// Those of the earlier copies that this one recalls.
     earlier: BTreeSet<Writer>,
     /// Own definitions without a verdict.
-    definitions: BTreeMap<Id, Awaited>,
+    definitions: ByEdit<Awaited>,
     /// Own writers that a twin has used.
     twinned: BTreeSet<Writer>,
     /// Their definitions, and this run's, that have been reported as rejected. The mending of a fork can bring those again.
@@ -53,10 +58,16 @@ impl Own {
             }
             None => _ = self.lasts.insert(edit.writer, (edit.seq, edit.time)),
         }
-        for (id, op) in edit.parts() {
-            if let Some((subject, name)) = op.subject() {
-                self.definitions.insert(id, Awaited { subject, name: name.to_string(), after_sync });
-            } else if let Op::Heard { constraint } = op {
+        let subjects = || edit.parts().filter_map(|(id, op)| Some((id, op.subject()?)));
+        let (mut names, mut end) = (None::<Arc<str>>, 0);
+        let awaited = subjects().map(|(id, (subject, name))| {
+            let names = names.get_or_insert_with(|| String::from_iter(subjects().map(|it| it.1.1)).into());
+            end += name.len() as u32;
+            (id, Awaited { subject, name: (names.clone(), end - name.len() as u32..end), after_sync })
+        });
+        self.definitions.extend(edit.priority(), awaited);
+        for op in &edit.ops {
+            if let Op::Heard { constraint } = op {
                 self.forget(constraint.resolve(edit.priority()));
             }
         }
@@ -68,7 +79,7 @@ impl Own {
 
     /// The writers whose definitions await a verdict. A snapshot leaves them out once they are retired.
     pub(crate) fn definers(&self) -> BTreeSet<Writer> {
-        self.definitions.keys().map(|id| id.writer()).collect()
+        self.definitions.iter().map(|(id, _)| id.writer()).collect()
     }
 
     /// Takes the number and time of a writer's last edit at the servers.
@@ -104,7 +115,7 @@ impl Own {
     /// The verdicts that came inside a snapshot or a patch, but for those that [`recover_verdicts`](Self::recover_verdicts) finds.
     pub(crate) fn unawaited_verdicts(&self, layout: &Layout, earlier: &VerdictStates) -> Vec<Verdict> {
         let mut verdicts = layout.verdicts_since(earlier);
-        verdicts.retain(|it| !self.definitions.contains_key(&it.id));
+        verdicts.retain(|it| !self.definitions.contains(it.id));
         verdicts
     }
 
@@ -139,7 +150,7 @@ impl Own {
 
     /// Returns whether the definition was an own one.
     pub(crate) fn forget(&mut self, definition: Id) -> bool {
-        self.definitions.remove(&definition).is_some()
+        self.definitions.remove(definition)
     }
 
     /// Reports the verdicts that came inside a patch or a snapshot. An edit that is not known to be saved has none: a twin's
@@ -166,7 +177,8 @@ impl Own {
         let unsaved = outbox.edits().iter().filter(|edit| edit.fate != Fate::Saved).map(Unsaved::decode);
         let unsaved: BTreeSet<Id> = unsaved.flat_map(|edit| Vec::from_iter(edit.definitions())).collect();
         let (mut needs_sync, mut found) = (None, Vec::new());
-        self.definitions.retain(|&id, Awaited { subject, name, after_sync }| {
+        self.definitions.retain(|id, Awaited { subject, name: (names, place), after_sync }| {
+            let name = || names[place.start as usize..place.end as usize].to_owned();
             if unsaved.contains(&id) {
                 return true;
             }
@@ -191,11 +203,11 @@ impl Own {
                     Finding::Rejected(rejection) => Some(rejection.clone()),
                     Finding::Accepted => None,
                     Finding::Unknown => {
-                        Some(Rejection { subject: *subject, ..Rejection::forgotten(id, name.clone()) })
+                        Some(Rejection { subject: *subject, ..Rejection::forgotten(id, name()) })
                     }
                 },
             };
-            found.push(Verdict { id, subject: *subject, constraint: name.clone(), rejection });
+            found.push(Verdict { id, subject: *subject, constraint: name(), rejection });
             true
         });
         found.into_iter().for_each(|verdict| self.report(verdict, events));

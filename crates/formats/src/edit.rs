@@ -127,12 +127,12 @@ fn read_gesture(object: &mut Object) -> Result<Gesture, FormatError> {
 }
 
 /// A script's `null` is more often a slip than an error value, so an edit has to [spell those out](read_create).
-fn without_errors(values: Vec<(String, Value)>) -> Result<Vec<(String, Value)>, FormatError> {
-    match values.iter().find(|(_, value)| *value == Value::Error) {
-        Some((name, _)) => {
-            Err(FormatError::new(format!("{} must be a number or text, not null", quoted(name))))
+fn unless_error((name, value): (String, Value)) -> Result<(String, Value), FormatError> {
+    match value {
+        Value::Error => {
+            Err(FormatError::new(format!("{} must be a number or text, not null", quoted(&name))))
         }
-        None => Ok(values),
+        _ => Ok((name, value)),
     }
 }
 
@@ -146,7 +146,13 @@ fn read_written(values: Object) -> Result<Vec<(String, Value)>, FormatError> {
         let value = if is_absent(raw) { Value::Absent } else { read_value(&name, raw)? };
         Ok((name, value))
     };
-    without_errors(values.into_raw().map(read).collect::<Result<_, FormatError>>()?)
+    values
+        .into_raw()
+        .map(read)
+        .collect::<Result<Vec<_>, FormatError>>()?
+        .into_iter()
+        .map(unless_error)
+        .collect()
 }
 
 /// Some values as [`read_written`] reads them.
@@ -162,10 +168,11 @@ fn written_json(values: &[(String, Value)]) -> String {
 fn read_create(mut object: Object) -> Result<Request, FormatError> {
     let (shape, kind) =
         (object.require("shape", Object::take_str)?, object.require("kind", Object::take_str)?);
-    let mut values = Vec::new();
+    let mut values = Vec::with_capacity(object.names().count());
     for (name, raw) in object.into_raw() {
         if !raw.starts_with('{') {
-            values.append(&mut without_errors(vec![(name.clone(), read_value(&name, raw)?)])?);
+            let value = read_value(&name, raw)?;
+            values.push(unless_error((name, value))?);
             continue;
         }
         let mut error = Object::parse(raw)?;

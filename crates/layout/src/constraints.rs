@@ -144,6 +144,7 @@ impl Layout {
         }
         if let Some(key) = self.relation_key(con) {
             self.enforcers.insert((key, con.0));
+            self.note_enforcer(con);
         }
     }
 
@@ -186,6 +187,7 @@ impl Layout {
         }
         if let Some(key) = self.relation_key(con) {
             self.enforcers.remove(&(key, con.0));
+            self.forget_enforcer(con);
         }
         self.solver.remove_constraint(con);
         self.forms.release(&mut self.solver, relation);

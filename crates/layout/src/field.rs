@@ -85,8 +85,9 @@ impl Field {
             .unwrap_or_else(|| if text { Self::Text(name.into()) } else { Self::Number(name.into()) })
     }
 
+    /// The standard field of some kind that has a name.
     #[inline]
-    pub(crate) fn standard_named(name: &str) -> Option<Self> {
+    pub fn standard_named(name: &str) -> Option<Self> {
         Some(match name.as_bytes() {
             b"x" => Self::X,
             b"y" => Self::Y,
@@ -143,6 +144,12 @@ impl Field {
         matches!(self, Self::Number(_) | Self::Text(_))
     }
 
+    /// Whether it is a position. Any other may be a further attribute of some kind of shape.
+    #[inline]
+    pub fn is_position(&self) -> bool {
+        self.class() == Class::Position
+    }
+
     /// Whether it holds text.
     #[inline]
     pub fn is_text(&self) -> bool {
@@ -161,7 +168,7 @@ impl Field {
     /// mean something else in equations and layout files.
     pub fn can_be_added(&self) -> bool {
         let name = self.name();
-        self.class() != Class::Position
+        !self.is_position()
             && (1..=crate::MAX_NAME_BYTES).contains(&name.len())
             && *self == Self::named(name, self.is_text())
             && shorthand(name).is_none()

@@ -19,8 +19,9 @@ pub use crate::bounds::{MAX_ATTRIBUTES, MAX_DECODED_BYTES, TOO_HEAVY, TOO_MANY_P
 pub use crate::checks::{CheckRecord, Compiled};
 pub use crate::curtains::{ABANDONED, CURTAIN, RAISED, withdrawal_of};
 pub use crate::edit::{LATEST_TIME, does_one_thing, is_name, op_priority, require, start_of};
-pub use crate::equation::{Form, Outcome, Slotted, Statement, check_term_count};
+pub use crate::equation::{Filling, Form, Outcome, Slotted, Statement, check_term_count, strip_equation};
 pub use crate::field::{HIDDEN, PIPE_KIND, RECORDED_RANKS, shorthand};
+pub use crate::finger::Finger;
 pub use crate::freezes::{Missing, Original, OriginalTie};
 pub use crate::keeps::{Slot, stands_for_write};
 pub use crate::names::ops_naming;
@@ -70,6 +71,8 @@ impl<'a> Raw<'a> {
     forward! {
         /// The shape with an identity.
         fn find_shape(id: Id) -> Option<u32> = shapes.find;
+        /// The same, for one of many.
+        fn find_shape_near(finger: &mut Finger, id: Id) -> Option<u32> = shapes.find_near;
         /// The shape that shows an id.
         fn shape_named(name: &str) -> Option<u32> = shapes.named;
         /// Makes it quicker to look for some ids next.
@@ -98,6 +101,8 @@ impl<'a> Raw<'a> {
         fn kind(shape: u32) -> &'a str = shapes.kind;
         /// A shape as plain data.
         fn shape_record(shape: u32) -> ShapeRecord = shape_record;
+        /// The [size](ShapeRecord::size_bytes) of that.
+        fn shape_bytes(shape: u32) -> usize = shape_bytes;
     }
 
     // Attributes.
@@ -106,7 +111,9 @@ impl<'a> Raw<'a> {
         fn has_many_fields() -> bool = shapes.has_many_fields;
         /// One of a shape's attributes.
         fn attr(shape: u32, field: &Field) -> Option<Attr> = attr;
-        /// The same, of the shape with an identity.
+        /// The same, if it has that by its kind.
+        fn standard_attr(shape: u32, field: &Field) -> Option<Attr> = shapes.standard_attr;
+        /// One of the attributes of the shape with an identity.
         fn attr_of(shape: Id, field: &Field) -> Option<Attr> = attr_of;
         /// The one that shows a name.
         fn attr_named(shape: u32, name: &str) -> Option<(&'a Field, Attr)> = attr_named;
@@ -192,6 +199,8 @@ impl<'a> Raw<'a> {
         fn constraint_name(con: Con) -> Cow<'a, str> = constraint_name;
         /// The shapes that it names, in its template's order.
         fn shapes_of(con: Con) -> impl Iterator<Item = u32> = shapes_of;
+        /// Those of relations that may compute what has been written since its shape was made. [List](RawMut::list_overwritten) them first.
+        fn overwritten() -> impl ExactSizeIterator<Item = Con> = overwritten;
         /// The constraints that do not fit, in no set order.
         fn waiting() -> impl Iterator<Item = &'a Con> = waiting.keys;
         /// Those of them that name a shape, some perhaps twice.
@@ -206,8 +215,21 @@ impl<'a> Raw<'a> {
         fn template(relation: RelationId) -> &'a Template = forms.template;
         /// A constraint as plain data.
         fn constraint_record(con: Con) -> ConstraintRecord = constraint_record;
+        /// How large that is.
+        fn constraint_bulk(con: Con) -> Bulk = constraint_bulk;
         /// Its view. One [flow](Solver::flow) serves any number.
         fn view_of(con: Con, flow: &mut Flow) -> ConstraintView<'a> = view_of;
+    }
+
+    /// If not, no two shapes, constraints or checks have been given one id.
+    pub fn may_have_namesakes(self) -> bool {
+        let Layout { shapes, constraints, checks, .. } = self.0;
+        shapes.registry.has_namesakes() || constraints.has_namesakes() || checks.registry.has_namesakes()
+    }
+
+    /// Whether some shape has or had a further number with a name.
+    pub fn has_number_named(self, name: &str) -> bool {
+        self.0.shapes.further_slot(name, false).is_some()
     }
 
     /// The constraints that name relations.

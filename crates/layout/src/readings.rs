@@ -84,8 +84,7 @@ impl Layout {
 
     /// Whether some shape has or had one of them, and they do not count.
     pub fn passes_over(&self, reading: Reading) -> bool {
-        let is_used = |name| [false, true].into_iter().any(|it| self.shapes.further_slot(name, it).is_some());
-        !self.reads(reading) && reading.names().iter().copied().any(is_used)
+        !self.reads(reading) && reading.names().iter().any(|name| self.shapes.has_further(name))
     }
 
     /// Whether an edit that is made here can turn them on, which needs level 8.

@@ -76,13 +76,17 @@ impl crate::raw::CheckRecord {
     }
 }
 
+/// Each field comes with the length of the text that is written to it.
+fn shape_bytes<'a>(name: &str, kind: &str, fields: impl Iterator<Item = (&'a Field, usize)>) -> usize {
+    const BYTES_AN_ATTRIBUTE: usize = 24;
+    name.len() + kind.len() + fields.map(|it| BYTES_AN_ATTRIBUTE + it.0.name().len() + it.1).sum::<usize>()
+}
+
 impl ShapeRecord {
     /// About how large it is when it is stored.
     pub fn size_bytes(&self) -> usize {
-        const BYTES_AN_ATTRIBUTE: usize = 24;
         let text = |it: &AttrRecord| if let Value::Text(text) = &it.written { text.len() } else { 0 };
-        let attrs = self.attrs.iter().map(|it| BYTES_AN_ATTRIBUTE + it.field.name().len() + text(it));
-        self.name.len() + self.kind.len() + attrs.sum::<usize>()
+        shape_bytes(&self.name, &self.kind, self.attrs.iter().map(|it| (&it.field, text(it))))
     }
 
     /// The identity of the first of its line.
@@ -115,6 +119,26 @@ impl Layout {
             kind: self.shapes.kind(shape).to_owned(),
             attrs: self.attrs(shape).map(|(field, attr)| self.attr_record(field, attr)).collect(),
         }
+    }
+
+    pub(crate) fn shape_bytes(&self, shape: u32) -> usize {
+        let text_bytes = |attr| match self.solver.written(attr).0 {
+            loft_solver::ERROR | loft_solver::ABSENT => 0,
+            raw => self.solver.texts.get(raw).map_or(0, str::len),
+        };
+        let fields = self
+            .attrs(shape)
+            .map(|(field, attr)| (field, if field.is_text() { text_bytes(attr) } else { 0 }));
+        shape_bytes(self.shapes.given_name(shape), self.shapes.kind(shape), fields)
+    }
+
+    pub(crate) fn constraint_bulk(&self, con: Con) -> Bulk {
+        let relation = self.solver.equation(con).0;
+        Bulk::of(
+            self.constraints.given_name(con.0),
+            self.forms.template(relation),
+            self.forms.form(relation).shapes,
+        )
     }
 
     pub(crate) fn constraint_record(&self, con: Con) -> ConstraintRecord {

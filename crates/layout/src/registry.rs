@@ -137,6 +137,9 @@ impl<const HASH_ALL: bool> Registry<HASH_ALL> {
 
     /// The id that it shows.
     pub fn name(&self, slot: u32, id_of: impl Fn(u32) -> Id) -> Cow<'_, str> {
+        if !self.has_namesakes() {
+            return self.given_name(slot).into();
+        }
         let (given, id) = (self.given_name(slot), id_of(slot));
         let is_ahead = |other| !self.hidden.contains(other) && id_of(other) < id;
         let earliest = self.hidden.contains(slot) || !self.names.find_near(slot).any(is_ahead);
@@ -180,6 +183,12 @@ impl<const HASH_ALL: bool> Registry<HASH_ALL> {
     /// All that share their id with another, and perhaps some that used to.
     pub fn namesakes(&self) -> impl Iterator<Item = u32> {
         self.names.repeated()
+    }
+
+    /// Whether there are any such.
+    #[inline]
+    pub fn has_namesakes(&self) -> bool {
+        self.namesakes().next().is_some()
     }
 
     /// The one that shows `name`.

@@ -162,7 +162,7 @@ impl Layout {
                     .for_each(|(shape, field, value, at)| self.merge_write(shape, field, value, at));
             }
         }
-        self.solver.merge_writes(edit, &numbers);
+        self.merge_writes(edit, &numbers);
     }
 
     /// Which constraints are active does not depend on the order in which they come. So those that touch no others go first.

@@ -81,6 +81,7 @@ impl Layout {
             let (shape, field) = self.place(attr);
             priority = unwritten_priority(self.shapes.id(shape), field);
         }
+        self.note_written(attr);
         self.solver.write(attr, raw, priority);
     }
 

@@ -1,6 +1,7 @@
 //! `loft client`: one full copy, driven by JSON Lines on standard input.
 
 mod answers;
+mod commands;
 mod requests;
 mod rescue;
 mod session;
@@ -14,16 +15,17 @@ use std::time::Duration;
 
 use anyhow::Result;
 use loft_client::{Client, ClusterFile, Options};
-use loft_formats::{FormatError, Lines};
+use loft_formats::Lines;
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
 
+use self::commands::Line;
 use self::rescue::Rescue;
 use self::session::{Ended, Owed, Session};
 use self::successor::Predecessor;
 
 /// The lines of standard input.
-type Input = mpsc::Receiver<Result<String, FormatError>>;
+type Input = mpsc::Receiver<Line>;
 
 /// How many lines are read ahead of the request that is being handled.
 const READ_AHEAD_LINES: usize = 16;
@@ -120,7 +122,7 @@ fn read_input() -> Input {
         let mut lines = Lines::new(std::io::stdin().lock());
         let complain = |error: &_| eprintln!("loft: cannot read standard input: {error}");
         while let Ok(Some((_, line))) = lines.next_line().inspect_err(complain)
-            && sender.blocking_send(line.map(str::to_owned)).is_ok()
+            && sender.blocking_send(Line::read(line)).is_ok()
         {}
     });
     receiver

@@ -28,6 +28,12 @@ impl CellWrite {
     pub fn new(cell: Attr, value: i64, part: u32) -> Self {
         Self { cell: cell.index() as u32, part, value }
     }
+
+    /// What it writes.
+    #[inline]
+    pub fn cell(&self) -> Attr {
+        Attr::of_cell(self.cell)
+    }
 }
 
 /// Some handles that have been met. It may forget one, which costs only time.

@@ -60,17 +60,11 @@ impl Draft<'_> {
             Undo::RestoreCheck(record) => tie(record.bulk()),
             _ => 0,
         });
-        let doomed = self.postponed().iter().map(|op| match op {
-            Op::Remove { constraint, .. } => raw
-                .find_constraint(constraint.resolve(here))
-                .map_or(0, |it| tie(raw.constraint_record(it).bulk())),
-            Op::Delete { shape } => raw.find_shape(shape.resolve(here)).map_or(0, |shape| {
-                let checks = raw.checks_on(shape).into_iter().map(|it| raw.check_record(it).bulk());
-                COPIES_OF_OLD * raw.shape_record(shape).size_bytes()
-                    + checks.map(|it| tie(it) / it.shapes).sum::<usize>()
-            }),
-            _ => 0,
+        let doomed = self.doomed.shapes.iter().map(|&shape| {
+            let checks = raw.checks_on(shape).into_iter().map(|it| raw.check_record(it).bulk());
+            COPIES_OF_OLD * raw.shape_bytes(shape) + checks.map(|it| tie(it) / it.shapes).sum::<usize>()
         });
+        let doomed = doomed.chain(self.doomed.ties.iter().map(|&it| tie(raw.constraint_bulk(it))));
         said.chain(ended).chain(doomed).map(|it| it as u64).sum()
     }
 }

@@ -1,12 +1,14 @@
 //! Finding the writes that an edit makes cease to be sources, so that it can [name](loft_layout::Op::Names) them.
 
+use std::collections::BTreeSet;
+
 use loft_layout::raw::ops_naming;
 use loft_layout::{Field, Id, Layout, Op, Priority, Refusal, WrittenBy};
 use loft_solver::Attr;
 use rustc_hash::FxHashSet;
 
 use super::Draft;
-use super::standing::{Standing, all_standing, stands};
+use super::standing::{AtRisk, Standing, all_standing, stands};
 
 /// The sources that an edit may have displaced so far.
 #[derive(Default)]
@@ -17,6 +19,8 @@ pub(super) struct Exposed {
     fallen: Vec<Id>,
     /// The indices and attributes of its own writes since the last op that could have changed a handle.
     pub own: Vec<(u32, Attr)>,
+    pub at_risk: AtRisk,
+    /// All the standing writes, to check that against. It is empty unless assertions are on.
     standing: Vec<Standing>,
     /// The writes of where a shape was wanted, which it takes away. The shape stays there, so even an undo names them.
     pub needless: Vec<Priority>,
@@ -28,7 +32,8 @@ pub(super) struct Exposed {
 /// The write that makes an attribute a source, unless it is one of its shape's first values: whoever can name a shape has seen those.
 #[inline]
 pub(super) fn nameable(layout: &Layout, attr: Attr) -> Option<Priority> {
-    nameable_write(layout, attr, layout.raw().write_in_force(attr)?)
+    nameable_write(layout, attr, layout.raw().attribute_view(attr).written())?;
+    layout.raw().write_in_force(attr)
 }
 
 /// The same for any write of it.
@@ -49,7 +54,8 @@ fn follows_origin(layout: &Layout, shape: u32, write: Priority) -> bool {
 impl Exposed {
     /// For an edit of a solved layout.
     pub fn in_layout(layout: &Layout) -> Self {
-        Self { standing: all_standing(layout), ..Self::default() }
+        let standing = if cfg!(debug_assertions) { all_standing(layout) } else { Vec::new() };
+        Self { at_risk: AtRisk::in_layout(layout), standing, ..Self::default() }
     }
 
     pub fn note_own(&mut self, op: usize, attr: Attr) {
@@ -150,15 +156,24 @@ impl Draft<'_> {
         let is_seen = |it: &Priority| {
             it.writer() == edit.writer() || self.sight.is_none_or(|sight| sight.includes(layout, *it))
         };
-        let others = raw
-            .solver()
-            .fetching(&exposed.writes, |it| it.3.is_cell().then_some(it.3))
-            .filter(|(write, shape, field, _)| has_fallen(*write, find(*shape, field)));
-        let ended =
-            exposed.standing.iter().filter(|(write, shape, field)| has_fallen(*write, find(*shape, field)));
+        // A position keeps its handle for as long as its shape lasts.
+        let deletes = self.ops.iter().any(|op| matches!(op, Op::Delete { .. }));
+        let others = raw.solver().fetching(&exposed.writes, |it| it.3.is_cell().then_some(it.3)).filter(
+            |(write, shape, field, hint)| {
+                has_fallen(
+                    *write,
+                    if deletes || !field.is_position() { find(*shape, field) } else { Some(*hint) },
+                )
+            },
+        );
+        let ended = |all: &[Standing]| {
+            let ended = all.iter().filter(|(write, shape, field)| has_fallen(*write, find(*shape, field)));
+            BTreeSet::from_iter(ended.map(|it| it.0))
+        };
+        debug_assert_eq!(ended(&exposed.at_risk.writes), ended(&exposed.standing));
         let named = others
             .map(|it| it.0)
-            .chain(ended.map(|it| it.0))
+            .chain(ended(&exposed.at_risk.writes))
             .chain(exposed.fallen.iter().copied())
             .chain(own);
         ops_naming(edit, named.filter(is_seen).chain(exposed.needless.iter().copied()).collect())

@@ -1,7 +1,7 @@
 //! Recording the [order](loft_piping::Guest) along a pipe, in the edit that ties something to it. An edit that defines nothing
 //! pays nothing for that.
 
-use loft_layout::raw::{PIPE_KIND, RECORDED_RANKS};
+use loft_layout::raw::{Finger, PIPE_KIND, RECORDED_RANKS};
 use loft_layout::{Field, Id, Layout, Op, Ranks, Reason, Refusal, Request, ShapeView, Value};
 use loft_piping::{Guest, ShapePiping, filled_ranks};
 use loft_solver::in_range;
@@ -21,14 +21,14 @@ fn flattened<'a>(request: &'a Request, into: &mut impl FnMut(&'a Request)) {
 
 /// The pairs whose ties a request removes, if it also defines some. What a turn ties again keeps its place in the order.
 pub(super) fn retied(layout: &Layout, request: &Request) -> Pairs {
-    let (mut pairs, mut defines) = (Pairs::default(), false);
+    let (raw, mut pairs, mut defines) = (layout.raw(), Pairs::default(), false);
     flattened(request, &mut |it| defines |= matches!(it, Request::Define { .. }));
     flattened(request, &mut |item| {
         if let (Request::Remove { constraint }, true) = (item, defines)
-            && let Some(tie) = layout.constraint(constraint)
+            && let Some(tie) = raw.constraint_named(constraint)
         {
-            for pipe in tie.shapes().filter(|it| it.kind() == PIPE_KIND) {
-                pairs.extend(tie.shapes().map(|it| [pipe.id(), it.id()]));
+            for pipe in raw.shapes_of(tie).filter(|&it| raw.kind(it) == PIPE_KIND) {
+                pairs.extend(raw.shapes_of(tie).map(|it| [pipe, it].map(|it| raw.shape_id(it))));
             }
         }
     });
@@ -93,18 +93,29 @@ impl Draft<'_> {
         pipes
     }
 
-    /// Solve first.
-    pub(super) fn record_newcomers(&mut self, retied: &Pairs) -> Result<(), Refusal> {
-        let (raw, here, mut pipes) = (self.layout.raw(), self.context.edit, Vec::new());
-        for op in self.ops.iter().take_while(|_| raw.may_record_ranks()) {
-            if let Op::Define { shapes, .. } = op
-                && shapes.len() > 1
-            {
-                let slots = shapes.iter().filter_map(|it| raw.find_shape(it.resolve(here)));
-                pipes.extend(slots.filter(|&it| raw.kind(it) == PIPE_KIND).map(|it| (raw.shape_id(it), it)));
+    /// Sees to the pipes that the edit has tied something to. Solve first.
+    pub(super) fn look_along_pipes(&mut self, retied: &Pairs) -> Result<(), Refusal> {
+        let (raw, here) = (self.layout.raw(), self.context.edit);
+        let (mut finger, mut tied, mut alone) = (Finger::default(), Vec::new(), Vec::new());
+        for op in &self.ops {
+            let Op::Define { shapes, .. } = op else { continue };
+            let pipes = if shapes.len() > 1 { &mut tied } else { &mut alone };
+            for id in shapes.iter().map(|it| it.resolve(here)) {
+                if pipes.last().is_none_or(|last: &(Id, u32)| last.0 != id) {
+                    let pipe = raw.find_shape_near(&mut finger, id).filter(|&it| raw.kind(it) == PIPE_KIND);
+                    pipes.extend(pipe.map(|it| (id, it)));
+                }
             }
         }
-        let pipes = self.solved(pipes);
+        let all = Vec::from_iter(tied.iter().chain(&alone).map(|it| it.1));
+        if raw.may_record_ranks() {
+            self.record_newcomers(tied, retied)?;
+        }
+        self.name_straddlers(all)
+    }
+
+    fn record_newcomers(&mut self, pipes: Vec<(Id, u32)>, retied: &Pairs) -> Result<(), Refusal> {
+        let (here, pipes) = (self.context.edit, self.solved(pipes));
         let (is_new, mut ops) = (|id: Id| id.with_part(0) == here, Vec::new());
         for pipe in pipes.into_iter().filter_map(|it| self.layout.shape_at(it.1)) {
             // One that comes back finds its guests with the ranks that they had on it.

@@ -25,7 +25,14 @@ pub(super) struct Definition<'a> {
     pub computes: Option<&'a str>,
 }
 
-impl Definition<'_> {
+impl<'a> Definition<'a> {
+    /// That of a `Define`.
+    #[inline]
+    pub fn of(request: &'a Request) -> Option<Self> {
+        let Request::Define { constraint: name, eq, adjust, computes } = request else { return None };
+        Some(Self { name, eq, adjust: adjust.as_deref(), computes: computes.as_deref() })
+    }
+
     fn request(self) -> Request {
         let (constraint, eq) = (self.name.into(), self.eq.into());
         Request::Define {

@@ -9,6 +9,7 @@
 
 use std::ops::Range;
 
+use loft_layout::raw::FETCHED_OPS;
 use loft_layout::{Op, Reason, Ref, Refusal, Request, VerdictState};
 use loft_solver::Con;
 use rustc_hash::FxHashSet;
@@ -19,12 +20,18 @@ use super::{Draft, op_priority};
 #[derive(Default)]
 pub(super) struct Doomed {
     pub shapes: FxHashSet<u32>,
+    /// The constraints among them.
+    pub ties: Vec<Con>,
     /// The ops that are yet to be applied.
     ops: Range<usize>,
 }
 
 pub(super) fn only_removes(request: &Request) -> bool {
     matches!(request, Request::Remove { .. } | Request::Delete { .. } | Request::Uncheck { .. })
+}
+
+fn deleted_by(request: &Request) -> Option<&str> {
+    if let Request::Delete { shape } = request { Some(shape) } else { None }
 }
 
 impl Draft<'_> {
@@ -71,9 +78,13 @@ impl Draft<'_> {
         while let Some(&(index, request)) = rest.first() {
             self.catch_up();
             // An id that comes again means the shape that it has passed to by then.
-            let shapes = Vec::from_iter(rest.iter().map_while(|(_, request)| {
-                let Request::Delete { shape } = request else { return None };
-                self.layout.raw().shape_named(shape).filter(|&it| self.doomed.shapes.insert(it))
+            let raw = self.layout.raw();
+            let shapes = Vec::from_iter(rest.iter().enumerate().map_while(|(nth, &(_, request))| {
+                let shape = deleted_by(request)?;
+                if nth % FETCHED_OPS == 1 {
+                    raw.fetch_shapes(rest[nth..].iter().take(FETCHED_OPS).map_while(|it| deleted_by(it.1)));
+                }
+                raw.shape_named(shape).filter(|&it| self.doomed.shapes.insert(it))
             }));
             rest[..shapes.len()].iter().for_each(|&(_, deletion)| self.note_spelled(|| deletion.clone()));
             match &shapes[..] {
@@ -83,11 +94,6 @@ impl Draft<'_> {
             rest = &rest[shapes.len().max(1)..];
         }
         Ok(())
-    }
-
-    /// The ops that take the doomed shapes away, unless they have been applied.
-    pub(super) fn postponed(&self) -> &[Op] {
-        &self.ops[self.doomed.ops.clone()]
     }
 
     pub(super) fn remove_named(&mut self, name: &str) -> Result<(), Refusal> {
@@ -134,6 +140,7 @@ impl Draft<'_> {
         shapes.iter().try_for_each(|&shape| self.refuse_if_frozen(shape))?;
         self.exposed.own.clear();
         self.solve();
+        self.exposed.at_risk.note_deletions(self.layout, shapes);
         shapes.iter().for_each(|&shape| self.expose_shape(shape));
         for &shape in if self.minds_relations() { shapes } else { &[] } {
             self.untidy.note_deletion(self.layout, shape, |it| self.doomed.shapes.contains(&it));
@@ -152,12 +159,12 @@ impl Draft<'_> {
         self.solve();
         self.ops.reserve(inner.len() + shapes.len() + super::NOTES);
         let first = self.ops.len();
-        for con in inner {
+        for &con in &inner {
             let constraint = Ref::new(self.layout.raw().constraint_id(con), self.context.edit);
             self.postpone(Op::Remove { constraint, keep: None })?;
         }
         shapes.iter().try_for_each(|&shape| self.postpone(Op::Delete { shape: self.shape_ref(shape) }))?;
-        self.doomed.ops = first..self.ops.len();
+        (self.doomed.ties, self.doomed.ops) = (inner, first..self.ops.len());
         Ok(())
     }
 

@@ -16,14 +16,14 @@ fn can_name(fitting: ShapeView) -> bool {
 }
 
 impl Draft<'_> {
-    pub(super) fn name_straddlers(&mut self) -> Result<(), Refusal> {
-        let (raw, here, mut pipes) = (self.layout.raw(), self.context.edit, Vec::new());
-        for op in self.ops.iter().take_while(|_| self.sight.is_none()) {
+    /// `pipes` are those that the edit's definitions name.
+    pub(super) fn name_straddlers(&mut self, mut pipes: Vec<u32>) -> Result<(), Refusal> {
+        let (raw, here) = (self.layout.raw(), self.context.edit);
+        if self.sight.is_some() {
+            return Ok(());
+        }
+        for op in &self.ops {
             match op {
-                Op::Define { shapes, .. } => {
-                    let slots = shapes.iter().filter_map(|it| raw.find_shape(it.resolve(here)));
-                    pipes.extend(slots.filter(|&it| raw.kind(it) == PIPE_KIND));
-                }
                 Op::Write { shape, field, .. }
                     if matches!(field, Field::W | Field::H) || field.name() == SEAT =>
                 {
@@ -42,6 +42,9 @@ impl Draft<'_> {
             }
         }
         let pipes = self.solved(pipes);
+        if pipes.is_empty() || !self.layout.raw().has_number_named(SEAT) {
+            return Ok(());
+        }
         let pairs =
             pipes.into_iter().filter_map(|it| self.layout.shape_at(it)).flat_map(ShapePiping::straddlers);
         let namings = pairs

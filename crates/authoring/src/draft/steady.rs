@@ -92,9 +92,19 @@ impl Draft<'_> {
         if gears.is_empty() {
             return Ok(());
         }
-        let (written, mut by_group) = (self.ops[mark.0..].to_vec(), FxHashMap::<_, Vec<_>>::default());
-        for wish in written.iter().filter_map(|op| self.wish_of(op)) {
-            by_group.entry(self.layout.raw().solver().group_of(wish.0)).or_default().push(wish);
+        let (solver, end) = (self.layout.raw().solver(), self.ops.len());
+        let geared = FxHashSet::from_iter(gears.iter().map(|it| solver.group_of(solver.term(it.con, 0))));
+        let (mut wishes, mut by_group) = (Vec::new(), FxHashMap::<_, Vec<_>>::default());
+        let mut known = self.exposed.own.iter().skip_while(|it| (it.0 as usize) < mark.0).peekable();
+        for (index, op) in self.ops.iter().enumerate().skip(mark.0) {
+            let wish = match (op, known.next_if(|it| it.0 as usize == index)) {
+                (&Op::Write { value: Value::Number(number), .. }, Some(it)) => Some((it.1, number)),
+                _ => self.wish_of(op),
+            };
+            wishes.extend(wish);
+            if let Some(wish) = wish.filter(|it| geared.contains(&solver.group_of(it.0))) {
+                by_group.entry(solver.group_of(wish.0)).or_default().push(wish);
+            }
         }
         let mut pinned = FxHashSet::default();
         for gear in gears {
@@ -114,9 +124,9 @@ impl Draft<'_> {
             self.wish_of(op)
                 .is_some_and(|(attr, _)| pinned.contains(&solver.group_of(attr)) && !solver.is_source(attr))
         };
-        let fewer = Vec::from_iter(written.into_iter().filter(|op| !follows(op)));
+        let fewer = Vec::from_iter(self.ops[mark.0..end].iter().filter(|op| !follows(op)).cloned());
         let terms = gears.iter().flat_map(|gear| solver.terms(gear.con));
-        let attrs = terms.chain(by_group.values().flatten().map(|wish| wish.0));
+        let attrs = terms.chain(wishes.iter().map(|wish| wish.0));
         let wanted = Vec::from_iter(attrs.map(|attr| (attr, solver.value(attr))));
         self.take_back_writes(mark);
         fewer.into_iter().try_for_each(|op| self.push(op))?;

@@ -1,6 +1,6 @@
 //! Requests that write attributes: `create`, `set` and `move`.
 
-use loft_layout::raw::{FETCHED_OPS, MAX_ATTRIBUTES, shorthand};
+use loft_layout::raw::{FETCHED_OPS, MAX_ATTRIBUTES, PIPE_KIND, shorthand};
 use loft_layout::{
     Field, Op, Placed, Priority, Reason, Ref, Refusal, Value, WrittenBy, attribute_name, split_attribute,
 };
@@ -16,6 +16,8 @@ use crate::relations::bounds::is_wanted_name;
 
 /// A shape's positions are among so many of its first attributes.
 const MOST_POSITIONS: usize = 4;
+/// No kind has more standard attributes.
+const MOST_STANDARD: usize = 8;
 
 /// A write that is to be made.
 #[derive(Clone)]
@@ -82,16 +84,23 @@ impl Draft<'_> {
         let [is_claimed, ..] = self.layout.claims(name);
         check_free("shape", name, self.layout.raw().shape_named(name).is_some(), is_claimed)?;
         let standard = Field::standard(kind);
-        let initial = |field: &Field| match values.iter().rposition(|(name, _)| name == field.name()) {
-            Some(at) => check_value(name, field, as_checked(values, at)).map(|()| values[at].1.clone()),
-            None => Ok(Value::empty(field)),
-        };
-        let id = self.next_priority();
-        let initial = standard.iter().map(initial).collect::<Result<_, _>>()?;
-        self.push(Op::Create { name: name.into(), kind: kind.into(), values: initial })?;
-        let shape = self.layout.raw().find_shape(id).expect("just created");
-        for (at, (field, value)) in values.iter().enumerate() {
-            if standard.iter().all(|known| known.name() != field) {
+        let (mut given, mut further) = ([None; MOST_STANDARD], SmallVec::<[usize; 16]>::new());
+        for (at, (field, _)) in values.iter().enumerate() {
+            match Field::standard_named(field).and_then(|it| it.standard_index(kind == PIPE_KIND)) {
+                Some(index) => given[index] = Some(at),
+                None => further.push(at),
+            }
+        }
+        let (id, mut initial) = (self.next_priority(), Vec::with_capacity(standard.len()));
+        for (field, at) in standard.iter().zip(given) {
+            at.map_or(Ok(()), |at| check_value(name, field, as_checked(values, at)))?;
+            initial.push(at.map_or_else(|| Value::empty(field), |at| values[at].1.clone()));
+        }
+        self.push(Op::Create { name: name.into(), kind: kind.into(), values: initial.into() })?;
+        if !further.is_empty() {
+            let shape = self.layout.raw().find_shape(id).expect("just created");
+            for at in further {
+                let (field, value) = &values[at];
                 let field = self.checked_write(shape, field, as_checked(values, at), false)?.field;
                 self.push_first_value(Op::Write {
                     shape: self.shape_ref(shape),
@@ -302,6 +311,7 @@ impl Draft<'_> {
         if writes.len() > 1 || !self.layout.raw().gears().is_empty() || self.may_expose(attrs()) {
             self.solve();
         }
+        self.exposed.at_risk.note(self.layout, attrs());
         let Survey { followers, sources, groups, fallen, exposed, replaced } = self.survey(&writes);
         let (gears, mark) = (self.gears_in(groups), self.mark());
         if gears.is_empty() {

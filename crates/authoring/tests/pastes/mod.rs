@@ -16,11 +16,17 @@ const LINKS: [&[&str]; 7] = [
         "2 * A.y = 3 * B.y",
         "A.y := B.x + 5",
     ],
-    &["A.w = B.w", "A.w := max(B.h, C.h)"],
+    &[
+        "A.w = B.w",
+        "A.w := max(B.h, C.h)",
+        "A.w = B.w + 0 * C.load",
+        "A.w = B.load - 1.5",
+        "A.w = B.w + B.z - B.z",
+    ],
     &["A.h = B.h + C.h", "A.h = B.h"],
     &["A.load := B.x * C.w / 100"],
     &["A.label := B.label & A.x"],
-    &["A.part = B.part"],
+    &["A.part = B.part", "A.load = B.load", "A.load = 2"],
 ];
 
 struct Site {
@@ -36,12 +42,29 @@ fn define(random: &mut ChaCha8Rng, link: &str, [a, b, c]: [&String; 3]) -> Reque
     Request::Define { constraint: format!("c{}", random.random::<u32>()), eq, adjust: None, computes: None }
 }
 
+/// The same, now and then with quoted ids, or saying what it adjusts or computes.
+fn define_somehow(random: &mut ChaCha8Rng, link: &str, shapes: [&String; 3]) -> Request {
+    let shapes = shapes.map(|it| if random.random_ratio(1, 8) { format!("'{it}'") } else { it.clone() });
+    let mut request = define(random, link, shapes.each_ref());
+    if let (Request::Define { adjust, computes, .. }, true) = (&mut request, link.starts_with("A.x")) {
+        *adjust = random.random_ratio(1, 10).then(|| vec![format!("{}.x", shapes[0])]);
+        *computes = random
+            .random_ratio(1, 10)
+            .then(|| format!("{}.x", shapes[usize::from(adjust.is_none() && random.random())]));
+    }
+    request
+}
+
 fn paste(random: &mut ChaCha8Rng, old: &[String], most: usize) -> Request {
-    let stem: u32 = random.random();
+    let (stem, has_odd) = (random.random::<u32>(), random.random_ratio(1, 4));
     let new = Vec::from_iter((0..random.random_range(3..most)).map(|nth| format!("s{stem}_{nth}")));
     let create = |shape: &String| {
-        let values = ["x", "y", "w"].map(|it| (it.into(), Value::Number(random.random_range(0..9_000))));
-        Request::Create { shape: shape.clone(), kind: "box".into(), values: values.into() }
+        let mut values =
+            Vec::from(["x", "y", "w"].map(|it| (it.into(), Value::Number(random.random_range(0..9_000)))));
+        let is_odd = has_odd && random.random_ratio(1, 30);
+        let load = if is_odd { Value::Text("2".into()) } else { Value::Number(2_000) };
+        values.extend((!is_odd || random.random()).then(|| ("load".into(), load)));
+        Request::Create { shape: shape.clone(), kind: "box".into(), values }
     };
     let mut requests = Vec::from_iter(new.iter().map(create));
     for links in LINKS.choose_multiple(random, 3) {
@@ -49,7 +72,7 @@ fn paste(random: &mut ChaCha8Rng, old: &[String], most: usize) -> Request {
         for at in 2..new.len() {
             let leader = random.random_range(at.saturating_sub(reach).max(1)..at);
             let leader = old.choose(random).filter(|_| random.random_ratio(1, 60)).unwrap_or(&new[leader]);
-            requests.push(define(random, link, [&new[at], leader, &new[0]]));
+            requests.push(define_somehow(random, link, [&new[at], leader, &new[0]]));
         }
     }
     if random.random_ratio(1, 4) {
@@ -115,7 +138,17 @@ fn any_request(random: &mut ChaCha8Rng, layout: &Layout, most: usize) -> Request
         shapes.shuffle(random);
     }
     let some = shapes.split_off(random.random_range(0..shapes.len() - 2));
-    match random.random_range(0..8) {
+    match random.random_range(0..9) {
+        8 => {
+            let sign = [">=", "="].choose(random).unwrap();
+            let eq = format!("{0}.x - {1}.x {sign} {1}.x - {2}.x", some[0], some[1], some[some.len() - 1]);
+            Request::Restate {
+                constraint: format!("r{}", random.random::<u32>()),
+                eq,
+                adjust: None,
+                computes: None,
+            }
+        }
         0 => Request::Batch(some.into_iter().map(|shape| Request::Delete { shape }).collect()),
         1 => {
             let link = *LINKS.concat().choose(random).unwrap();
@@ -144,6 +177,12 @@ fn any_request(random: &mut ChaCha8Rng, layout: &Layout, most: usize) -> Request
 pub fn checked_digest(layout: &mut Layout, seed: u64) -> [u8; 32] {
     layout.solve();
     assert_eq!(layout.self_check(), Ok(()), "seed {seed}");
+    let raw = layout.raw();
+    assert!(raw.shapes().all(|it| raw.shape_bytes(it) == raw.shape_record(it).size_bytes()), "seed {seed}");
+    assert!(
+        raw.constraints().all(|it| raw.constraint_bulk(it).bytes == raw.constraint_record(it).bulk().bytes),
+        "seed {seed}"
+    );
     layout.digest()
 }
 

@@ -99,7 +99,9 @@ impl AsTyped {
 
     /// The same, only if it is an inequality. It is quick on any other.
     pub fn inequality(eq: &str) -> Option<Self> {
-        Self::parse(eq.contains(['<', '>', '≤', '≥']).then_some(eq)?).filter(|it| it.sense != Sense::Equal)
+        let may_have_sign = eq.bytes().fold(false, |any, it| any | matches!(it, b'<' | b'>' | 0x80..));
+        Self::parse((may_have_sign && eq.contains(['<', '>', '≤', '≥'])).then_some(eq)?)
+            .filter(|it| it.sense != Sense::Equal)
     }
 
     /// The rule of its check, if it is between numbers.

@@ -48,24 +48,38 @@ pub(crate) fn error_at(source: &str, at: usize, problem: &str) -> Refusal {
     Refusal::malformed(format!("{problem}, at column {}", source[..at].chars().count() + 1))
 }
 
+#[inline]
 fn identifier_length(text: &str) -> usize {
-    if text.starts_with(|first: char| first.is_ascii_digit()) {
+    const IS_LETTER: [bool; 256] = {
+        let (mut table, mut byte) = ([false; 256], 0u8);
+        while byte.is_ascii() {
+            table[byte as usize] = byte.is_ascii_alphanumeric() || byte == b'_';
+            byte += 1;
+        }
+        table
+    };
+    if text.as_bytes().first().is_some_and(u8::is_ascii_digit) {
         return 0;
     }
-    text.bytes().take_while(|byte| byte.is_ascii_alphanumeric() || *byte == b'_').count()
+    text.bytes().position(|byte| !IS_LETTER[byte as usize]).unwrap_or(text.len())
 }
 
 /// Reads an identifier or a quoted name from the start of `text`, and says how many bytes it took.
-fn name(text: &str) -> Option<(Cow<'_, str>, usize)> {
-    if !text.starts_with('\'') {
-        let length = identifier_length(text);
-        return (length > 0).then(|| (text[..length].into(), length));
+#[inline]
+pub(super) fn name(text: &str) -> Option<(Cow<'_, str>, usize)> {
+    match identifier_length(text) {
+        0 => quoted_name(text),
+        length => Some((text[..length].into(), length)),
     }
+}
+
+fn quoted_name(text: &str) -> Option<(Cow<'_, str>, usize)> {
     let mut end = 0;
     while text[end..].starts_with('\'') {
         end += text[end + 1..].find('\'')? + 2;
     }
-    Some((text[1..end - 1].replace("''", "'").into(), end))
+    let inner = text.get(1..end.checked_sub(1)?)?;
+    Some((if inner.contains('\'') { inner.replace("''", "'").into() } else { inner.into() }, end))
 }
 
 pub(crate) fn quoted(name: &str) -> Cow<'_, str> {
@@ -78,7 +92,7 @@ pub(crate) fn quoted(name: &str) -> Cow<'_, str> {
 
 /// Names an attribute as equations and edits do, such as `V1.x` or `'P-101'.y1`.
 pub fn attribute_name(shape: &str, field: &str) -> String {
-    format!("{}.{}", quoted(shape), quoted(field))
+    [&*quoted(shape), ".", &*quoted(field)].concat()
 }
 
 /// The shape and field in an attribute's name.

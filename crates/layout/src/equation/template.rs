@@ -7,11 +7,13 @@ use std::fmt::Write;
 
 use loft_solver::{Relation, format_mm};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::lexer::{Kind, Token, quoted, template_tokens, tokens};
 use super::parser::{Term, parse};
 use crate::bounds::{clipped, clipped_if_any};
-use crate::{Field, Refusal, parse_mm};
+use crate::value::read_formatted_mm;
+use crate::{Field, Refusal};
 
 /// A shape, by its place among those that a template names, and the name of a field.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -167,31 +169,63 @@ impl<'a> Statement<'a> {
         let (end, ending, gap) = self.gap().filter(|_| numeric).unwrap_or((self.source.len(), "", 0));
         let text = rewrite(self.source, &self.tokens, end, |output, shape, _, field| {
             match shapes.iter().position(|&known| known == shape) {
-                Some(slot @ ..10) => {
-                    output.extend(['_', char::from(b'0' + slot as u8)]);
+                Some(slot) => {
+                    push_placeholder(output, slot);
                     *output += field;
                 }
-                Some(slot) => write!(output, "_{slot}{field}").expect("a string takes any text"),
                 None => output.push('0'),
             }
         });
         (text + ending, gap)
     }
 
-    /// Where a last constant starts, what replaces it, and its value, if `fill` would spell it the same.
-    fn gap(&self) -> Option<(usize, &'static str, i64)> {
-        let (before, number) = self.source.rsplit_once(' ')?;
-        number.starts_with(|first: char| first == '-' || first.is_ascii_digit()).then_some(())?;
-        let gap = parse_mm(number).ok().filter(|&gap| gap != 0 && format_mm(gap) == number)?;
-        if let Some(left) = before.strip_suffix('=') {
-            return Some((left.len(), BARE_GAP, gap));
-        }
-        let [.., operand, _, _] = &self.tokens[..] else { return None };
-        let added = gap > 0 && !matches!(operand.kind, Kind::Symbol(symbol) if symbol != ")");
-        let signed = before
-            .strip_suffix(" +")
-            .map(|rest| (rest, gap))
-            .or(before.strip_suffix(" -").map(|rest| (rest, -gap)));
-        signed.filter(|_| added).map(|(rest, gap)| (rest.len(), "", gap))
+    /// Its text with other ids for its shapes, unless `rename` lacks one.
+    pub(crate) fn renamed(&self, rename: impl Fn(&str) -> Option<String>) -> Option<String> {
+        // Where the text makes no sense, an id may run into what stands before it.
+        let runs_in = |[before, token]: &[Token; 2]| {
+            matches!(
+                (&before.kind, &token.kind),
+                (Kind::Word(_) | Kind::Attribute { .. }, Kind::Attribute { .. })
+            ) && before.span.end == token.span.start
+                && !self.source[..before.span.end].ends_with('\'')
+        };
+        let mut names = SmallVec::<[&str; 4]>::from_iter(self.attributes().map(|(shape, _)| shape));
+        names.sort_unstable();
+        names.dedup();
+        (names.len() <= Relation::MAX_TERMS && !self.tokens.array_windows().any(runs_in)).then_some(())?;
+        let renamed: SmallVec<[String; 4]> = names.iter().map(|it| rename(it)).collect::<Option<_>>()?;
+        Some(rewrite(self.source, &self.tokens, self.source.len(), |output, shape, _, field| {
+            output.extend([&*quoted(&renamed[names.partition_point(|it| *it < shape)]), field])
+        }))
     }
+
+    /// The same as [`last_constant`], unless the sign is the constant's own.
+    fn gap(&self) -> Option<(usize, &'static str, i64)> {
+        let is_added = || matches!(&self.tokens[..], [.., operand, _, _] if !matches!(operand.kind, Kind::Symbol(it) if it != ")"));
+        last_constant(self.source).filter(|it| it.1 == BARE_GAP || is_added())
+    }
+}
+
+#[inline]
+pub(super) fn push_placeholder(text: &mut String, slot: usize) {
+    match slot {
+        ..10 => text.extend(['_', char::from(b'0' + slot as u8)]),
+        _ => write!(text, "_{slot}").expect("a string takes any text"),
+    }
+}
+
+/// Where a last constant starts, what replaces it, and its value, if `fill` would spell it the same.
+#[inline]
+pub(super) fn last_constant(source: &str) -> Option<(usize, &'static str, i64)> {
+    let length = source.bytes().rev().position(|it| !matches!(it, b'0'..=b'9' | b'.' | b'-'))?;
+    let (before, number) = source.split_at(source.len() - length);
+    let (before, gap) = (before.strip_suffix(' ')?, read_formatted_mm(number).filter(|&it| it != 0)?);
+    if let Some(left) = before.strip_suffix('=') {
+        return Some((left.len(), BARE_GAP, gap));
+    }
+    let signed = before
+        .strip_suffix(" +")
+        .map(|rest| (rest, gap))
+        .or(before.strip_suffix(" -").map(|rest| (rest, -gap)));
+    signed.filter(|_| gap > 0).map(|(rest, gap)| (rest.len(), "", gap))
 }

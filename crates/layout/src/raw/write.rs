@@ -82,7 +82,9 @@ impl RawMut<'_> {
         /// Replaces an attribute's write, whatever its priority, which may be [`UNWRITTEN`](super::UNWRITTEN).
         fn set_write(attr: Attr, raw: i64, priority: Priority) = set_write;
         /// Takes each of an edit's writes that outranks its attribute's. They must be in order of priority.
-        fn merge_writes(edit: Priority, writes: &[loft_solver::CellWrite]) = solver.merge_writes;
+        fn merge_writes(edit: Priority, writes: &[loft_solver::CellWrite]) = merge_writes;
+        /// Draws up the [list](super::Raw::overwritten) of overwritten relations, unless it has.
+        fn list_overwritten() = list_overwritten;
         /// The write, definition or freeze that decides an attribute, unless it is locked.
         fn taken_at(attr: Attr) -> Option<Priority> = taken_at;
         /// The hold on an attribute, whether or not the layout is solved.

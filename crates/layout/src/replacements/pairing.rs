@@ -152,10 +152,11 @@ impl Layout {
                 _ => {}
             }
         }
-        let namesakes = Vec::from_iter(
-            old.iter()
-                .map(|(_, it)| ids_of(&it.name, it.id).iter().find_map(|id| Some(new.remove(&**id)?.0))),
-        );
+        let has_derived = new.keys().any(|it| it.contains('~'));
+        let namesakes = Vec::from_iter(old.iter().map(|(_, it)| {
+            let mut take = |id: &str| Some(new.remove(id)?.0);
+            if has_derived { ids_of(&it.name, it.id).iter().find_map(|id| take(id)) } else { take(&it.name) }
+        }));
         // The formula for some bounds is nobody's choice, so it stands in for no constraint that somebody chose to remove.
         let is_formula = |template: &Template| limits_in(&template.text).is_some();
         let formulas = std::cell::LazyCell::new(|| {

@@ -54,13 +54,14 @@ impl Layout {
         let (mut found, mut forms) = (BTreeSet::new(), Vec::new());
         for (index, op) in ops.iter().enumerate() {
             let id = op_priority(edit, start_of(ops) + index);
+            let compiled;
             let (shapes, terms, is_restated) = match op {
                 Op::Template(template) => {
                     forms.push(std::cell::LazyCell::new(|| self.forms.compiled(template)));
                     continue;
                 }
                 Op::Define { shapes, .. } | Op::Check { shapes, .. }
-                    if shapes.iter().all(|it| at_stake(it).is_none()) || self.is_hidden(id) =>
+                    if shapes.iter().all(|it| it.resolve(edit).with_part(0) == edit) || self.is_hidden(id) =>
                 {
                     continue;
                 }
@@ -68,10 +69,11 @@ impl Layout {
                     if let Some(Some(form)) = forms.get(*template as usize).map(|it| &**it) =>
                 {
                     // If a freeze hides all that it could compute, it is barred.
-                    (shapes, form.terms[usize::from(form.relation.adjustable() == 1)..].to_vec(), false)
+                    (shapes, &form.terms[usize::from(form.relation.adjustable() == 1)..], false)
                 }
-                Op::Check { name, rule, shapes, .. } if let Ok(compiled) = self.checks.compile(rule) => {
-                    (shapes, compiled.rule.terms.to_vec(), was_removed(name))
+                Op::Check { name, rule, shapes, .. } if let Ok(rule) = self.checks.compile(rule) => {
+                    compiled = rule;
+                    (shapes, &compiled.rule.terms[..], was_removed(name))
                 }
                 _ => continue,
             };
@@ -84,7 +86,7 @@ impl Layout {
             };
             let slot = is_enforced().and_then(|()| shapes.iter().position(|it| at_stake(it).is_some()));
             found.extend(slot.map(|slot| (index, slot, Premise::Enforced)));
-            for (slot, field) in terms {
+            for &(slot, ref field) in terms.iter().filter(|it| is_restated || !it.1.is_position()) {
                 let Some(shape) = shapes.get(slot).and_then(at_stake) else { continue };
                 found.extend((is_restated && written.contains(&shape.id())).then_some((
                     index,
@@ -92,10 +94,10 @@ impl Layout {
                     Premise::Moves,
                 )));
                 let came_with_it = |attr| self.solver.written(attr).1.with_part(0) == shape.id().with_part(0);
-                if !Field::standard(shape.kind()).contains(&field)
-                    && !self.attr(shape.slot(), &field).is_some_and(came_with_it)
+                if !Field::standard(shape.kind()).contains(field)
+                    && !self.attr(shape.slot(), field).is_some_and(came_with_it)
                 {
-                    found.insert((index, slot, Premise::Has(field)));
+                    found.insert((index, slot, Premise::Has(field.clone())));
                 }
             }
         }

@@ -56,6 +56,12 @@ impl Shapes {
         self.fields.named(name, |it| it.is_text() == is_text)
     }
 
+    /// Whether there is a column with a name, of either type.
+    #[inline]
+    pub fn has_further(&self, name: &str) -> bool {
+        self.fields.named(name, |_| true).is_some()
+    }
+
     #[inline]
     pub fn field(&self, column: Column) -> &Field {
         &self.fields.slab[column.number()].0

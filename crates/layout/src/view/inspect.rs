@@ -5,7 +5,7 @@ use loft_solver::{Attr, Con, ERROR, Flow, Texts, in_range};
 use super::{ConstraintView, ShapeView};
 use crate::equation::{Statement, split_attribute};
 use crate::field::shorthand;
-use crate::{Field, Id, Layout, Priority, Refusal, Template, Value};
+use crate::{Field, Id, Layout, Priority, Refusal, Value};
 
 /// One attribute of one shape.
 #[derive(Clone, Copy)]
@@ -277,18 +277,5 @@ pub fn attributes_in(eq: &str) -> Result<Vec<(String, String)>, Refusal> {
 /// An equation, or an attribute's name, with other ids for its shapes. `None` if `rename` lacks one, or
 /// the text cannot be read.
 pub fn rename_shapes(text: &str, rename: impl Fn(&str) -> Option<String>) -> Option<String> {
-    let statement = Statement::new(text).ok()?;
-    let mut names: Vec<&str> = statement.attributes().map(|(shape, _)| shape).collect();
-    names.sort_unstable();
-    names.dedup();
-    if names.len() > loft_solver::Relation::MAX_TERMS {
-        return None;
-    }
-    let renamed: Vec<String> = names.iter().map(|name| rename(name)).collect::<Option<_>>()?;
-    let template = Template { text: statement.template_text(&names, false).0, ..Template::default() };
-    // Where the text makes no sense, a placeholder may have run into what stands before it.
-    let placeholders =
-        statement.attributes().map(|(shape, _)| names.binary_search(&shape).map(|at| format!("_{at}")));
-    let found = attributes_in(&template.text).ok()?.into_iter().map(|(placeholder, _)| Ok(placeholder));
-    found.eq(placeholders).then(|| template.fill(|slot, _| (&renamed[slot], None), 0))
+    Statement::new(text).ok()?.renamed(rename)
 }

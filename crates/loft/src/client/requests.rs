@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use loft_client::Applied;
-use loft_layout::{Edit, Priority, Writer, WrittenBy};
+use loft_layout::{Priority, Writer, WrittenBy};
 use serde::{Deserialize, Serialize};
 
 /// The ids of this many saved edits are remembered, for a loss to repeat.
@@ -38,7 +38,7 @@ impl Requests {
     }
 
     pub fn note(&mut self, applied: &Applied, id: Option<&str>) {
-        let (writer, seq, time_us) = Edit::heading(&applied.edit).expect("this copy has encoded it");
+        let &Applied { writer, seq, time_us, .. } = applied;
         self.by_ticket
             .insert(applied.ticket, Asked { writer, seq, time_us, id: id.map(Into::into), told: None });
     }

@@ -64,8 +64,8 @@ pub fn run(handover: Handover, mut input: Input) -> Result<ExitCode> {
     let first = serde_json::to_string(&handover)?;
     std::thread::spawn(move || {
         // A line that could not be read is passed on as its error, which is refused in its turn.
-        let rest =
-            std::iter::from_fn(|| input.blocking_recv()).map(|it| it.unwrap_or_else(|it| it.to_string()));
+        let rest = std::iter::from_fn(|| input.blocking_recv())
+            .map(|it| it.text.unwrap_or_else(|it| it.to_string()));
         std::iter::once(first)
             .chain(handover.unanswered)
             .chain(rest)

@@ -6,7 +6,9 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use loft_layout::{Edit, Id, Layout, Op, Priority, Reason, Ref, Template, Verdict, Writer, WrittenBy};
+use loft_layout::{
+    ByEdit, Edit, Id, Layout, Op, Priority, Reason, Ref, Template, Verdict, Writer, WrittenBy,
+};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::open::{HIGHEST, Open, Rules};
@@ -34,7 +36,7 @@ struct Made {
 pub struct Provisional {
     writers: FxHashSet<Writer>,
     open: Open,
-    made: BTreeMap<Id, Made>,
+    made: ByEdit<Made>,
     /// The shapes that own edits have written or tied, each with its deletion once that has been merged.
     shapes: FxHashMap<Id, (Shape, Option<Priority>)>,
     /// How much work it has let go of since it last looked for shapes to forget.
@@ -64,30 +66,25 @@ impl Provisional {
         }
         self.writers.insert(edit.writer);
         self.open.take_writes(edit, Rules::Level8, true);
-        for (_, id) in self.open.listed(here..=here.with_part(Priority::MAX_PART)) {
-            self.shapes.entry(id).or_insert_with(|| (reading::shape(layout, id), None));
-        }
+        let mut note_shape =
+            |id| _ = self.shapes.entry(id).or_insert_with(|| (reading::shape(layout, id), None));
+        self.open.listed(here..=here.with_part(Priority::MAX_PART)).for_each(|(_, id)| note_shape(id));
         let mut templates = None::<Arc<[Template]>>;
-        for (id, op) in edit.parts() {
-            let Some((thing, _)) = reading::made_by(op).filter(|it| !loft_layout::is_reserved(it.1)) else {
-                continue;
-            };
+        let made = edit.parts().filter_map(|(id, op)| {
+            let (thing, _) = reading::made_by(op).filter(|it| !loft_layout::is_reserved(it.1))?;
             let shapes = shapes_in(op);
             // Whoever can touch a shape has seen all that was made with it.
             let stated = shapes.iter().any(|it| it.resolve(here).with_part(0) != here).then(|| {
-                shapes.iter().for_each(|it| self.note_shape(layout, it.resolve(here)));
+                shapes.iter().for_each(|it| note_shape(it.resolve(here)));
                 let template = |op: &Op| if let Op::Template(it) = op { Some((**it).clone()) } else { None };
                 let all = templates.get_or_insert_with(|| edit.ops.iter().filter_map(template).collect());
                 Box::new((op.clone(), all.clone()))
             });
-            self.made.insert(id, Made { thing, stated });
-        }
+            Some((id, Made { thing, stated }))
+        });
+        self.made.extend(here, made);
         self.may_have_ended = true;
         self.note(edit);
-    }
-
-    fn note_shape(&mut self, layout: &Layout, id: Id) {
-        self.shapes.entry(id).or_insert_with(|| (reading::shape(layout, id), None));
     }
 
     /// Takes in an edit that is merged. It reads no layout.
@@ -101,7 +98,7 @@ impl Provisional {
             match op {
                 Op::Names(runs) => runs.iter().for_each(|run| self.give_up(run.resolve(here))),
                 Op::Remove { constraint: tie, .. } | Op::Uncheck { check: tie } => {
-                    self.give_up(tie.resolve(here)..=tie.resolve(here))
+                    self.give_up_tie(tie.resolve(here))
                 }
                 Op::Close { key, closing: Closing::DismissedByLoser | Closing::Restored } => {
                     self.give_up(key.priority()..=key.priority())
@@ -119,15 +116,22 @@ impl Provisional {
     fn give_up(&mut self, run: RangeInclusive<Priority>) {
         if self.writers.contains(&run.start().writer()) {
             self.work += 1;
-            self.forgotten +=
-                self.open.take_name(run.clone()).len() + self.made.extract_if(run, |_, _| true).count();
+            self.forgotten += self.open.take_name(run.clone()).len() + self.made.remove_if(run, |_, _| true);
+            self.may_have_ended = true;
+        }
+    }
+
+    fn give_up_tie(&mut self, tie: Id) {
+        if self.writers.contains(&tie.writer()) {
+            self.work += 1;
+            self.forgotten += usize::from(self.made.remove(tie));
             self.may_have_ended = true;
         }
     }
 
     /// Takes in the verdicts of a ruling that is merged. Its corrections may have moved something, even if there are none.
     pub fn note_verdicts(&mut self, verdicts: &[Verdict]) {
-        let own = verdicts.iter().filter(|it| it.rejection.is_some() && self.made.contains_key(&it.id));
+        let own = verdicts.iter().filter(|it| it.rejection.is_some() && self.made.contains(it.id));
         self.verdicts.extend(own.cloned());
         self.has_news = !self.writers.is_empty();
     }
@@ -143,7 +147,7 @@ impl Provisional {
         for priority in Vec::from_iter(may_be_named.map(|(priority, _)| priority)) {
             self.open.remove(priority);
         }
-        self.made.retain(|&id, made| is_kept(id) || reading::ids_of(layout, made.thing, id).is_some());
+        self.made.retain(|id, made| is_kept(id) || reading::ids_of(layout, made.thing, id).is_some());
         (self.has_news, self.may_have_ended) = (!self.writers.is_empty(), true);
     }
 
@@ -158,12 +162,13 @@ impl Provisional {
         };
         let old = self.open.within(Id::default()..=end).map(|(id, _)| id).filter(|&id| is_calm(id));
         let old = Vec::from_iter(old).into_iter().filter_map(|id| self.open.remove(id)).count();
-        let old = old + self.made.extract_if(..end, |&id, _| is_calm(id)).count();
+        let old = old + self.made.remove_if(Id::default()..=end, |id, _| id < end && is_calm(id));
         self.may_have_ended |= old > 0;
         self.forgotten += old;
         if self.forgotten > self.shapes.len() / 2 {
             let stated = self.made.iter().filter_map(|(id, made)| Some((id, &made.stated.as_ref()?.0)));
-            let tied = stated.flat_map(|(id, op)| shapes_in(op).iter().map(|it| it.resolve(id.with_part(0))));
+            let tied =
+                stated.flat_map(|(id, op)| shapes_in(op).iter().map(move |it| it.resolve(id.with_part(0))));
             let tied = FxHashSet::from_iter(tied);
             self.shapes.retain(|id, _| tied.contains(id) || self.open.on(*id).next().is_some());
             self.forgotten = 0;
@@ -184,7 +189,7 @@ impl Provisional {
             layout.raw().constraints_on(slot).into_iter().map(|con| layout.raw().constraint_id(con));
         let checks = layout.raw().checks_on(slot).into_iter().map(|check| layout.raw().check_id(check));
         self.open.on(shape).next().is_some()
-            || constraints.chain(checks).any(|id| self.made.get(&id).is_some_and(|it| it.stated.is_some()))
+            || constraints.chain(checks).any(|id| self.made.get(id).is_some_and(|it| it.stated.is_some()))
     }
 
     /// Whether [`look`](Self::look) has anything to do.
@@ -196,7 +201,7 @@ impl Provisional {
     pub fn look(&mut self, layout: &mut Layout, budget: usize) -> Vec<Change> {
         let mut changes = Vec::new();
         if std::mem::take(&mut self.may_have_ended) {
-            let is_over = |id| self.open.get(id).is_none() && !self.made.contains_key(&id);
+            let is_over = |id| self.open.get(id).is_none() && !self.made.contains(id);
             let over = self.entries.extract_if(.., |key, _| is_over(key.priority()));
             changes.extend(over.map(|(key, _)| Change::Withdrawn(key)));
         }
@@ -220,8 +225,7 @@ impl Provisional {
     fn read(&mut self, layout: &mut Layout, from: Id, most: usize, changes: &mut Vec<Change>) -> Option<Id> {
         let writes =
             self.open.within(Id::default()..=from).rev().map(|(id, _)| id).filter(|&id| id < from).take(most);
-        let mut ids =
-            Vec::from_iter(writes.chain(self.made.range(..from).rev().map(|(&id, _)| id).take(most)));
+        let mut ids = Vec::from_iter(writes.chain(self.made.below(from).take(most)));
         ids.sort_unstable_by(|a, b| b.cmp(a));
         ids.truncate(most);
         self.work += ids.len() as u64;
@@ -233,14 +237,17 @@ impl Provisional {
                 } else if !self.entries.contains_key(&Key::Work(id)) {
                     found.push(reading::entry(layout, id, write));
                 }
-            } else if let Some(renaming) = reading::renaming(layout, self.made[&id].thing, id) {
+                continue;
+            }
+            let thing = self.made.get(id).expect("it was just listed").thing;
+            if let Some(renaming) = reading::renaming(layout, thing, id) {
                 found.push(renaming);
             } else {
                 self.withdraw(Key::Name(id), changes);
                 let stray = self.stray(layout, id);
-                let is_gone = reading::ids_of(layout, self.made[&id].thing, id).is_none();
+                let is_gone = reading::ids_of(layout, thing, id).is_none();
                 if is_gone && stray.is_none() && !self.entries.contains_key(&Key::Work(id)) {
-                    self.made.remove(&id);
+                    self.made.remove(id);
                 }
                 found.extend(stray);
             }
@@ -256,13 +263,14 @@ impl Provisional {
     }
 
     fn stated(&self, layout: &Layout, id: Id) -> Option<loft_layout::Piece> {
-        let (op, templates) = self.made.get(&id)?.stated.as_deref()?;
+        let (op, templates) = self.made.get(id)?.stated.as_deref()?;
         reading::stated(layout, id.with_part(0), op, &Vec::from_iter(templates.iter()))
     }
 
     /// The entry for a constraint or check whose shape has gone.
     fn stray(&self, layout: &Layout, id: Id) -> Option<Entry> {
-        let (Op::Define { shapes, .. } | Op::Check { shapes, .. }, _) = self.made[&id].stated.as_deref()?
+        let (Op::Define { shapes, .. } | Op::Check { shapes, .. }, _) =
+            self.made.get(id)?.stated.as_deref()?
         else {
             return None;
         };

@@ -8,13 +8,13 @@ use std::io::BufWriter;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use loft_client::{Client, Event, heavy};
+use loft_client::{Applied, Client, Event, heavy};
 use loft_formats::{FormatError, ObjectWriter, edit_json, event, hex};
-use loft_layout::{Edit, Id, Layout, Reason, Request, WrittenBy};
+use loft_layout::{Layout, Reason, Request, Subject, Verdict, Writer, WrittenBy};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
-use super::note::{Clock, EditId, Final, Note, Notes};
+use super::note::{Clock, Final, Note, Notes};
 use super::reader::{Line, Op};
 use crate::report::samples::Class;
 
@@ -51,9 +51,10 @@ pub(super) struct Player {
     /// When it last came online. Edits due before then waited for that, and have no `saved_ms` or `verdict_ms`.
     online_since_us: u64,
     has_reloaded: bool,
-    /// When each unsaved edit, and each definition without a verdict, was due.
+    /// When each unsaved edit was due.
     unsaved: VecDeque<u64>,
-    unjudged: BTreeMap<Id, u64>,
+    /// The same for each that awaits verdicts, by its writer and time, with how many.
+    unjudged: BTreeMap<(Writer, u64), (u64, usize)>,
     sync: Option<(u64, oneshot::Sender<()>)>,
 }
 
@@ -174,17 +175,19 @@ impl Player {
                 self.log(|| event::refused(&refusal, None).field("line", &line));
             }
             Ok(applied) => {
-                let (at_us, edit) = (self.seat.clock.now_us(), Edit::decode(&applied.edit)?);
-                let class = match (applied.changed, edit.ops.len()) {
+                let (at_us, edit) = (self.seat.clock.now_us(), (applied.writer.get(), applied.seq));
+                let class = match (applied.changed, applied.ops) {
                     (RIPPLE_ATTRIBUTES.., _) => Class::Ripple,
                     (_, LARGE_OPS..) => Class::Large,
                     _ => Class::Ordinary,
                 };
-                self.notes.push(Note::Authored { edit: id_of(&edit), due_us, at_us, class });
+                self.notes.push(Note::Authored { edit, due_us, at_us, class });
                 self.unsaved.push_back(due_us);
-                self.unjudged.extend(edit.definitions().map(|definition| (definition, due_us)));
+                if applied.definitions > 0 {
+                    self.unjudged.insert((applied.writer, applied.time_us), (due_us, applied.definitions));
+                }
                 self.log(|| {
-                    let line = edit_event("edit", &edit, &applied.edit).field("line", &line);
+                    let line = edit_event("edit", &applied).field("line", &line);
                     line.field("changed", &applied.changed).raw("edit", &edit_json(&request))
                 });
             }
@@ -205,7 +208,7 @@ impl Player {
                 self.log(|| event::plain("saved", None).field("writer", &writer.get()).field("seq", &seq));
             }
             Event::Verdict { verdict, own: true } => {
-                let due_us = self.unjudged.remove(&verdict.id).and_then(unless_it_waited);
+                let due_us = self.take_unjudged(&verdict).and_then(unless_it_waited);
                 self.notes.push(Note::Verdict { accepted: verdict.rejection.is_none(), due_us, at_us });
                 let (writer, time) = (verdict.id.writer().get(), verdict.id.time());
                 self.log(|| event::verdict(&verdict).field("writer", &writer).field("time", &time));
@@ -237,6 +240,14 @@ impl Player {
         Ok(())
     }
 
+    /// When the edit was due that a verdict is for. Checks are not counted.
+    fn take_unjudged(&mut self, verdict: &Verdict) -> Option<u64> {
+        let edit = (verdict.id.writer(), verdict.id.time());
+        let (due_us, left) = self.unjudged.get_mut(&edit).filter(|_| verdict.subject != Subject::Check)?;
+        *left -= 1;
+        if *left > 0 { Some(*due_us) } else { self.unjudged.remove(&edit).map(|it| it.0) }
+    }
+
     async fn finish(mut self, export: Option<File>) -> Result<()> {
         self.client.set_online(false);
         let (unsaved, is_synced) = (self.client.unsaved() as u64, self.sync.is_none());
@@ -264,11 +275,7 @@ fn held(layout: &Layout) -> BTreeMap<u64, u64> {
     layout.idle_writers(u64::MAX).into_iter().map(|(writer, seq)| (writer.get(), seq)).collect()
 }
 
-fn id_of(edit: &Edit) -> EditId {
-    (edit.writer.get(), edit.seq)
-}
-
-fn edit_event(name: &str, edit: &Edit, encoded: &[u8]) -> ObjectWriter {
-    let line = event::plain(name, None).field("writer", &edit.writer.get()).field("seq", &edit.seq);
-    line.field("time", &edit.time).field("encoded", &hex(encoded))
+fn edit_event(name: &str, applied: &Applied) -> ObjectWriter {
+    let line = event::plain(name, None).field("writer", &applied.writer.get()).field("seq", &applied.seq);
+    line.field("time", &applied.time_us).field("encoded", &hex(&applied.edit))
 }
