@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use loft_authoring::{enforcer_of, relating, wanted_by};
+use loft_layout::raw::Statement;
 use loft_layout::{
     AsTyped, AttributeView, CheckView, ConstraintView, Field, Layout, Reading, RelationKey, Request,
     ShapeView, Value, attribute_name, attributes_in, rename_shapes, shift_equation, split_attribute,
@@ -303,12 +304,12 @@ impl Editor {
         let copied = FxHashSet::from_iter(names.iter().map(String::as_str));
         let changes = readout_changes(host, &requests);
         for request in requests.iter_mut().filter(|it| readout_of(it).is_none()) {
-            let places = places_a_shape(request);
+            let shifted = shifted(request, shift, &changes, &copied);
             if let Request::Define { eq: text, .. }
             | Request::Restate { eq: text, .. }
             | Request::Check { rule: text, .. } = request
             {
-                *text = shifted(text, shift, &changes, places, &copied);
+                shifted.into_iter().for_each(|it| *text = it);
                 // The copy of a relation is another relation.
                 if let Some(key) = RelationKey::in_text(text) {
                     *text =
@@ -407,25 +408,26 @@ fn places_a_shape(request: &Request) -> bool {
     follower.chain(adjust.iter().flatten().flat_map(named)).any(|(_, field)| axis_of(&field).is_some())
 }
 
-/// An equation or a rule for a copy that is so far away. A limit, such as a bulkhead's, is the same for the copy: that is
-/// what places nothing, and reads a single position or compares with a shape that stays behind.
+/// The equation or the rule for a copy that is so far away. A limit, such as a bulkhead's, is the same for the copy, and gives
+/// `None`: that is what places nothing, and reads a single position or compares with a shape that stays behind.
 fn shifted(
-    text: &str,
+    request: &Request,
     shift: Point,
     changes: &FxHashMap<String, i64>,
-    places: bool,
     copied: &FxHashSet<&str>,
-) -> String {
+) -> Option<String> {
     let change = |shape: &str, field: &str| match axis_of(field) {
         Some(axis) if !copied.contains(shape) => -shift[axis],
+        _ if changes.is_empty() => 0,
         _ => changes.get(&attribute_name(shape, field)).copied().unwrap_or(0),
     };
-    let named = attributes_in(text).unwrap_or_default();
-    let moved = named.iter().filter(|(shape, field)| axis_of(field).is_some() || change(shape, field) != 0);
-    let is_limit = moved.count() == 1 || named.iter().any(|(shape, _)| !copied.contains(&**shape));
-    let is_bound = || AsTyped::inequality(text).is_some();
-    let stays = is_limit && (!places || is_bound());
-    shift_equation(text, shift.0, change).filter(|_| !stays).unwrap_or_else(|| text.into())
+    let (_, text) = request.stated()?;
+    let statement = Statement::new(text).ok()?;
+    let moved =
+        statement.attributes().filter(|(shape, field)| axis_of(field).is_some() || change(shape, field) != 0);
+    let is_limit = moved.count() == 1 || statement.attributes().any(|(shape, _)| !copied.contains(shape));
+    let stays = is_limit && (!places_a_shape(request) || AsTyped::inequality(text).is_some());
+    (!stays).then(|| shift_equation(text, shift.0, change))?
 }
 
 /// The bounds of the shapes in a clip.

@@ -112,10 +112,8 @@ pub fn writing_down_guesses(layout: &Layout, request: &Request) -> Option<Reques
     let mut due = BTreeMap::from_iter(resized(layout, request).into_values().map(|it| (it.id(), it)));
     let (is_pipe, mut deleted) = (|shape: &ShapeView| Symbol::of(shape.kind()) == Symbol::Pipe, Vec::new());
     for item in items(request) {
-        let tied = match item {
-            Request::Define { eq, .. } => {
-                Vec::from_iter(attributes_in(eq).iter().flatten().filter_map(|it| layout.shape(&it.0)))
-            }
+        let tied: Vec<_> = match item {
+            Request::Define { eq, .. } => crate::shapes_in(layout, eq).into_iter().flatten().collect(),
             Request::Remove { constraint } => {
                 layout.constraint(constraint).iter().flat_map(|it| it.shapes()).collect()
             }

@@ -303,6 +303,12 @@ fn items(request: &Request) -> &[Request] {
     }
 }
 
+/// For each attribute that an equation names, its shape, if that is there.
+fn shapes_in<'a>(layout: &'a loft_layout::Layout, eq: &str) -> Vec<Option<loft_layout::ShapeView<'a>>> {
+    let statement = loft_layout::raw::Statement::new(eq);
+    statement.iter().flat_map(|it| it.attributes()).map(|(shape, _)| layout.shape(shape)).collect()
+}
+
 /// Such as "1 shape" or "12,000 shapes".
 fn count(number: usize, noun: &str) -> String {
     let mut digits = number.to_string();

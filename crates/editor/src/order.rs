@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loft_layout::{Id, Layout, Request, Role, ShapeView, Value, attributes_in};
+use loft_layout::{Id, Layout, Request, Role, ShapeView, Value};
 use loft_piping::{Guest, ROUNDING, ShapePiping, filled_ranks, out_of_order};
 
 use crate::facing::{catching_up, is_own};
@@ -102,8 +102,7 @@ impl Lineups {
                     moved.extend(numbers.filter_map(|it| layout.attribute(&it.0)));
                 }
                 Request::Define { eq, .. } => {
-                    let named = attributes_in(eq).unwrap_or_default();
-                    let shapes = Vec::from_iter(named.iter().map(|it| layout.shape(&it.0)));
+                    let shapes = crate::shapes_in(layout, eq);
                     tied.extend(shapes.iter().flatten().map(|&it| (it.id(), it)));
                     // A follower that is new gives way, and takes nothing with it.
                     if shapes.first().is_some_and(Option::is_some) {

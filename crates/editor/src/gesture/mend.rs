@@ -1,6 +1,6 @@
 //! Mending a pipe's end or a fitting that the problem list has: tying it where it is, or declaring it open.
 
-use loft_layout::{Layout, Request, ShapeView, Value, attributes_in};
+use loft_layout::{Layout, Request, ShapeView, Value};
 use loft_piping::{EndView, LayoutPiping, MOUNTS, ROUNDING, ShapePiping};
 
 use super::joined::checks_on_end;
@@ -24,10 +24,10 @@ pub fn unwatching(layout: &Layout, end: EndView) -> Vec<Request> {
 pub fn clearing_declarations(host: &mut impl Host, request: &Request) -> Option<Request> {
     let layout = host.layout();
     let named = items(request).iter().flat_map(|item| match item {
-        Request::Define { eq, .. } => attributes_in(eq).unwrap_or_default(),
+        Request::Define { eq, .. } => crate::shapes_in(layout, eq),
         _ => Vec::new(),
     });
-    let ends = named.filter_map(|(shape, _)| layout.shape(&shape)).flat_map(|shape| shape.ends());
+    let ends = named.flatten().flat_map(|shape| shape.ends());
     let open = ends.filter(|end| end.is_declared() && !end.is_joined());
     let mut values = Vec::from_iter(open.filter_map(|end| end.declaring("")));
     values.sort_by(|one, other| one.0.cmp(&other.0));

@@ -228,7 +228,8 @@ impl<'a> Planner<'a> {
 
     fn find_ties(&mut self) {
         for (&id, piece) in self.step.defined.iter().chain(&self.step.checked) {
-            let found = self.tie(id).map(|_| id).or_else(|| self.fitter.find_tie(piece));
+            let is_there = self.layout.has_constraint(id) || self.layout.check_with(id).is_some();
+            let found = is_there.then_some(id).or_else(|| self.fitter.find_tie(piece));
             self.made_ties.extend(found.map(|found| (id, found)));
         }
     }
@@ -276,6 +277,13 @@ impl<'a> Planner<'a> {
         for (is_check, (id, piece)) in made {
             let replaced = by_id.get(&(is_check, id_of(piece))).copied();
             all_replaced.extend(replaced);
+            // One among shapes that all go, goes with them, and for a fraction of the cost.
+            if let Some(&id) =
+                self.made_ties.get(id).filter(|&&it| replaced.is_none() && self.is_among_doomed(it))
+            {
+                self.fitter.drop(id);
+                continue;
+            }
             let fits = |old: Id| step.removed.get(&old).is_none_or(|it| self.still_fits(old, it));
             match self.made_ties.get(id).and_then(|&id| Some((id, self.tie(id)?))) {
                 Some((_, (_, shapes, _))) if self.holds_spared(&shapes) => {}
@@ -302,6 +310,15 @@ impl<'a> Planner<'a> {
         }
         self.reversal.requests.extend(removals.into_iter().map(|(_, removal)| removal));
         all_replaced
+    }
+
+    /// Whether a tie is a constraint of no relation's, all of whose shapes are to be deleted.
+    fn is_among_doomed(&self, tie: Id) -> bool {
+        let raw = self.layout.raw();
+        let is_doomed = |shape| self.reversal.doomed.contains(&raw.shape_id(shape));
+        raw.find_constraint(tie).is_some_and(|con| raw.shapes_of(con).all(is_doomed))
+            && !(self.layout.has_relations()
+                && self.layout.constraint_with(tie).is_some_and(|it| keeper_of(&it).is_some()))
     }
 
     /// Whether a constraint or check on these shapes stays, since it holds one that does.
@@ -412,8 +429,11 @@ impl<'a> Planner<'a> {
             }
             if self.still_fits(id, removed) {
                 self.add_terms(removed);
-                let spares = !replaced.contains(&id) && self.is_set_by_colleague(&removed.terms[0]);
-                self.bring_back(id, if spares { &removed.as_it_flowed } else { &removed.definition });
+                let spares = |_: &_| !replaced.contains(&id) && self.is_set_by_colleague(&removed.terms[0]);
+                self.bring_back(
+                    id,
+                    removed.as_it_flowed.as_deref().filter(spares).unwrap_or(&removed.definition),
+                );
             } else {
                 self.leave(id_of(&removed.definition), Deed::Changed);
             }

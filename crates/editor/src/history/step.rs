@@ -64,8 +64,8 @@ impl Change {
 
 pub(super) struct Removed {
     pub definition: Piece,
-    /// The same, with the attribute that it computed as its follower.
-    pub as_it_flowed: Piece,
+    /// The same, with the attribute that it computed as its follower, if that was another.
+    pub as_it_flowed: Option<Box<Piece>>,
     pub print: u64,
     /// Its attributes, with the adjustable ones first.
     pub terms: Vec<Place>,
@@ -205,9 +205,10 @@ impl Step {
 
     fn note_removal(&mut self, layout: &Layout, constraint: ConstraintView) {
         if !self.removed.contains_key(&constraint.id()) {
+            let turned = constraint.output().filter(|&it| constraint.terms().next() != Some(it));
             let removed = Removed {
                 definition: constraint.piece(None),
-                as_it_flowed: constraint.piece(constraint.output()),
+                as_it_flowed: turned.map(|it| constraint.piece(Some(it)).into()),
                 print: layout.constraint_print(constraint.id()).unwrap_or_default(),
                 terms: constraint.terms().map(|term| self.watch(term.shape(), &term.field_name())).collect(),
                 adjustable: constraint.adjustable(),

@@ -156,9 +156,14 @@ fn try_out(
     mut aims: Aims,
     theirs: &[(String, Id)],
 ) -> Result<Outcome, Refusal> {
+    // There is nothing to look at, and no part that a refusal could have left out.
+    if aims.is_empty() && reversal.ties.is_empty() {
+        return Ok(Outcome::Works(Request::Batch(reversal.requests.clone()), Vec::new()));
+    }
     for round in 1.. {
-        let request =
-            Request::Batch([reversal.requests.clone(), writes(host.layout(), &aims, reversal)].concat());
+        let request = Request::Batch(
+            reversal.requests.iter().cloned().chain(writes(host.layout(), &aims, reversal)).collect(),
+        );
         let (mut more, mut outcome) = (BTreeSet::new(), None);
         let mut tied = Vec::new();
         host.foresee(&request, &mut |layout: &Layout| {
@@ -229,7 +234,8 @@ impl Editor {
             let theirs = sources.filter(|it| step.is_news(host.layout(), &self.writers, it.written()));
             let theirs =
                 Vec::from_iter(theirs.filter(|it| !it.has_first_value()).map(|it| (it.name(), it.written())));
-            let touched = Vec::from_iter(step.values.keys().filter_map(|it| case.name(&reversal, it)));
+            let touched = step.values.keys().take_while(|_| !is_exact);
+            let touched = Vec::from_iter(touched.filter_map(|it| case.name(&reversal, it)));
             let restored = || reversal.values.iter().map(|(name, ..)| name);
             let blamed: Vec<&String> = match try_out(host, &reversal, aims, &theirs) {
                 Ok(Outcome::Works(request, tied)) => {

@@ -324,3 +324,20 @@ fn a_step_from_before_a_namesake_arrived_stays_with_its_own_shape() {
     assert_eq!(ben.mm(["T.w", "T_2.w"]), [90.0, 70.0]);
     assert_eq!([ben.text("T.part"), ben.text("T_2.part")], ["TK-1", "TK-2"]);
 }
+
+#[test]
+fn an_undone_copy_takes_its_own_ties_with_it_and_they_come_back() {
+    let mut desk = Desk::boxes(&[(0, 0), (100, 0), (200, 0)], &["B.x = A.x + 100", "C.x = B.x + 100"]);
+    desk.select(&["A", "B", "C"]);
+    desk.run("duplicate");
+    desk.judge();
+    desk.run("undo");
+    let ops = &desk.host.edits.last().unwrap().ops;
+    let keeps = ops
+        .iter()
+        .filter_map(|op| if let loft_layout::Op::Remove { keep, .. } = op { Some(keep) } else { None });
+    assert_eq!(Vec::from_iter(keeps), [&None; 2]);
+    assert_eq!((desk.host.layout.shape_count(), desk.host.layout.constraint_count()), (3, 2));
+    desk.run("redo");
+    assert_eq!((desk.host.layout.shape_count(), desk.host.layout.constraint_count()), (6, 4));
+}
