@@ -61,7 +61,8 @@ impl Layout {
                     continue;
                 }
                 Op::Define { shapes, .. } | Op::Check { shapes, .. }
-                    if shapes.iter().all(|it| it.resolve(edit).with_part(0) == edit) || self.is_hidden(id) =>
+                    if shapes.iter().all(|it| it.resolve(edit).with_part(0) == edit)
+                        || self.is_hidden(id) =>
                 {
                     continue;
                 }
