@@ -8,4 +8,4 @@
 
 **Test.** `a_new_relation_whose_constraint_is_rejected_is_rejected_whole`.
 
-**Cost.** A premise, at level 9. The inbox has an entry for each half. Restoring one alone gives an ordinary constraint, or a watched relation.
+**Cost.** A premise, at level 9. The record has an entry for each half, and an inbox shows them as one. Restoring one alone by its key gives an ordinary constraint, or a watched relation.

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use loft_authoring::Restoration;
 use loft_formats::{ObjectWriter, event};
-use loft_layout::{Handle, Layout, Piece, Priority, Rejection, Value, Writer, WrittenBy, attribute_name};
+use loft_layout::{
+    Handle, Layout, Piece, Priority, Rejection, RelationKey, Value, Writer, WrittenBy, attribute_name,
+};
 use loft_settlement::lost::{Key, Shape, Thing, Work};
 
 use crate::{OpenEntry, Side};
@@ -83,9 +85,15 @@ impl Matter {
 
 /// What the notices of one report share, if it can have several.
 fn kin_of(notice: &OpenEntry, layout: &Layout) -> Option<impl Ord + use<>> {
+    // A relation's constraint and its check are rejected together.
+    if let Work::Rejected { piece, .. } = &notice.entry.work {
+        let key = RelationKey::in_text(piece.request().stated()?.1)?;
+        return Some(Err((notice.entry.id.with_part(0), key, notice.side)));
+    }
     let shape = notice.entry.shape()?;
     let fate = (is_deleted(notice, shape, layout), notice.entry.is_to_freeze());
-    Some((shape.identity(), notice.reading(), fate, notice.side, ops_of(notice).1.map(|op| op.writer())))
+    let colleague = ops_of(notice).1.map(|op| op.writer());
+    Some(Ok((shape.identity(), notice.reading(), fate, notice.side, colleague)))
 }
 
 fn is_deleted(notice: &OpenEntry, shape: &Shape, layout: &Layout) -> bool {

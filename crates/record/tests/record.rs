@@ -212,3 +212,21 @@ fn work_on_a_shared_identity_has_an_entry_for_each_shape_in_any_order_and_restor
         assert_eq!(server.count(ANN), 0);
     }
 }
+
+#[test]
+fn both_halves_of_a_rejected_relation_are_one_report() {
+    use loft_layout::{Piece, Rejection, RelationKey, Request};
+    let (user, mut server) = (Author(7), Server::new(1 << 20));
+    let rejected = |(part, id): (u32, &str)| {
+        let (at, text) =
+            (op(user, 1, 10).with_part(part), RelationKey::drawn_from(&id).added_to("A.x = B.x"));
+        let piece = Piece::new(Request::Check { check: id.into(), rule: text }, |_| Some(shape(1).handle));
+        let rejection = Rejection::forgotten(at, id.into()).into();
+        let work = Work::Rejected { rejection, piece: piece.unwrap().into() };
+        Row::Lost(Entry { id: at, work, winner: None, sure: true }.into())
+    };
+    server.cut([(8, "row"), (16, "row"), (24, "pitch")].map(rejected));
+    let inbox = server.read(Whose::User(user));
+    let reports = loft_record::Report::gather(inbox.entries().map(|it| (it, false)), &Layout::new());
+    assert_eq!(Vec::from_iter(reports.iter().map(|it| (it.keys.len(), it.pieces.len()))), [(2, 2), (1, 1)]);
+}

@@ -392,6 +392,9 @@ impl Editor {
             if let Request::Check { .. } = request {
                 let message = match &rejection.freeze {
                     Some(sign) => format!("It rests on a change that was kept out by {sign}."),
+                    None if rejection.reason == Reason::Conflict => {
+                        "It is that of a relation whose constraint was rejected.".into()
+                    }
                     None => "A colleague turned or replaced it at the same time, and theirs stands.".into(),
                 };
                 return Problem {

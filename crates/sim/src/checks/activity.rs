@@ -1,8 +1,8 @@
 //! What the activity lists for a shape, from where to where each change took it, adds up to how far it has moved.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use loft_activity::{ChangeId, Effect, Rewind};
+use loft_activity::{ChangeId, Effect, Rewind, Shift};
 use loft_layout::{Field, Id, Layout, Value};
 use loft_record::Changes;
 use loft_settlement::Library;
@@ -26,7 +26,9 @@ pub fn adds_up(settled: Layout, changes: &Changes, library: &mut dyn Library, ta
     let last = lengths(&settled, settled.shapes().map(|it| it.id()));
     let mut rewind = Rewind::new(settled, changes, library);
     let (mut effects, mut first) = (BTreeMap::<ChangeId, Effect>::new(), BTreeMap::new());
+    let mut gestures = BTreeSet::new();
     while let Some(step) = rewind.next_step().expect("a server has every volume of its record") {
+        gestures.extend((step.row.edit != step.row.change).then(|| ChangeId::of(&step)));
         let made = lengths(rewind.layout(), step.row.made());
         let effect = rewind.measure(&step);
         first.extend(
@@ -39,16 +41,14 @@ pub fn adds_up(settled: Layout, changes: &Changes, library: &mut dyn Library, ta
     }
     let mut listed = BTreeMap::<_, Vec<_>>::new();
     for (change, shift) in effects.iter().flat_map(|(id, it)| it.shifts.iter().map(move |it| (id, it))) {
-        listed.entry((shift.shape, shift.field.clone())).or_default().push((
-            change,
-            &shift.before,
-            &shift.after,
-        ));
+        listed.entry((shift.shape, shift.field.clone())).or_default().push((change, shift));
     }
     for (place, last) in last {
         let moves = listed.remove(&place).unwrap_or_default();
-        let distance = |it: &(_, &Value, &Value)| match it {
-            (_, Value::Number(before), Value::Number(after)) => Some(after - before),
+        // Between the first and the last edit of a gesture, colleagues may move the shape too.
+        let distance = |(change, shift): &(&ChangeId, &Shift)| match (&shift.before, &shift.after) {
+            (Value::Number(_), Value::Number(_)) if gestures.contains(change) => Some(shift.distance),
+            (Value::Number(before), Value::Number(after)) => Some(after - before),
             _ => None,
         };
         if let Some((first, sum)) = first.get(&place).zip(moves.iter().map(distance).sum::<Option<i64>>()) {
