@@ -74,7 +74,11 @@ impl<'a> Sheet<'a> {
     }
 
     /// The rows of specifications, which are not drawn. A part has those of the specifications that its pipes name.
+    /// A release from before level 9 keeps its bytes, and has none.
     pub fn rows(&self) -> Vec<ShapeView<'a>> {
+        if self.layout.is_as_in_0_6_0() {
+            return Vec::new();
+        }
         let named =
             LazyCell::new(|| BTreeSet::from_iter(self.prints.iter().filter_map(|it| spec_of(it.shape))));
         let rows = self.layout.shapes().filter_map(Row::of);

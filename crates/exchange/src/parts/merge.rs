@@ -219,9 +219,13 @@ impl Row {
         self.stamp.is_none() && (self.follows_gap || !is_first && !is_like_others())
     }
 
-    /// What rows of one table may share: an id but for its digits, a text in one column, or having a number there.
+    /// What rows of one table may share: an id or a text in one column but for its digits, or having a number there.
     fn traits(&self) -> impl Iterator<Item = (&str, String)> {
-        let text = |value: &Value| if let Value::Text(text) = value { text.clone() } else { "0".into() };
+        let text = |value: &Value| match value {
+            Value::Text(text) if !text.contains(char::is_numeric) => text.clone(),
+            Value::Text(text) => text.replace(char::is_numeric, "") + "0",
+            _ => "0".into(),
+        };
         let cells = self.cells.iter().map(move |it| (&*it.field, text(&it.value)));
         cells.chain([("", self.id.trim().replace(char::is_numeric, ""))])
     }

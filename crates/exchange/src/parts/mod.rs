@@ -25,7 +25,7 @@ use self::further::Further;
 use self::mangled::is_date;
 use self::stamp::{MARKED, Mark, REST, STAMP, Stamp};
 use self::table::Table;
-use self::units::check_unit;
+use self::units::{NOT_A_BORE, check_unit};
 use crate::export::parts::{ERROR, unguarded};
 use crate::{ImportOptions, Report, text};
 
@@ -84,7 +84,7 @@ impl PartList {
         let mut bores = Bores::new("bore", table.separator);
         let (mut cells, mut follows_gap) = (0, false);
         let bore_column = table.fields.iter().find(|it| &*it.0 == "bore").map(|it| it.1);
-        let mut unit = table.check_titles(|at| Some(at) == bore_column);
+        let mut unit = table.check_titles(|at| Some(at) == bore_column, NOT_A_BORE);
         while let Some(line) = table.next_row(&mut record)? {
             if record == table.headings {
                 continue;
@@ -96,7 +96,7 @@ impl PartList {
                 && (row.cells.is_empty() || !row.id.contains(char::is_numeric))
                 && row.stamp.is_none()
             {
-                unit = check_unit(&record, |at| Some(at) == bore_column)
+                unit = check_unit(&record, |at| Some(at) == bore_column, NOT_A_BORE)
                     .map_err(|cause| FormatError::new(cause).on_line(line));
             }
             cells += row.cells.len();

@@ -255,9 +255,9 @@ impl<'a> Table<'a> {
     }
 
     /// Refuses a list that gives another unit than millimetres above its headings.
-    pub fn check_titles(&self, has_lengths: impl Fn(usize) -> bool) -> Result<(), FormatError> {
+    pub fn check_titles(&self, has_lengths: impl Fn(usize) -> bool, others: &str) -> Result<(), FormatError> {
         self.titles.iter().try_for_each(|(line, row)| {
-            check_unit(row, &has_lengths).map_err(|cause| FormatError::new(cause).on_line(*line))
+            check_unit(row, &has_lengths, others).map_err(|cause| FormatError::new(cause).on_line(*line))
         })
     }
 

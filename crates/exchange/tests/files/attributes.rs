@@ -1,6 +1,6 @@
 //! Further attributes, out and back by CSV.
 
-use super::fabrication::{edit, problems, set};
+use super::fabrication::{edit, judge, problems, set};
 use super::*;
 
 const PLANT: &str = r#"{"shape":"V1","kind":"valve","material":"steel","weight":12.5,"dx":-20}
@@ -171,6 +171,21 @@ fn a_frozen_attribute_that_was_emptied_has_no_value_in_a_file() {
     edit(&mut layout, serde_json::json!({"op": "freeze", "freeze": "F", "shapes": ["A"]}));
     let (again, _) = open("a.jsonl", export(&layout, Format::Jsonl, None));
     assert_eq!(problems(&again), problems(&layout), "the file has given them values");
+}
+
+#[test]
+#[should_panic(expected = "the freeze has not kept the emptying out")]
+fn a_frozen_zero_that_is_emptied_unheard_still_has_its_value() {
+    let (mut layout, _) = open("a.jsonl", "{\"shape\":\"A\",\"kind\":\"box\",\"reach\":0}");
+    let mut apart = layout.clone();
+    edit(&mut layout, serde_json::json!({"op": "check", "check": "k", "rule": "A.reach <= 100"}));
+    edit(&mut layout, serde_json::json!({"op": "freeze", "freeze": "F", "shapes": ["A"]}));
+    judge(&mut layout);
+    assert_eq!(problems(&layout), [""; 0]);
+    let emptying = loft_formats::parse_edit(r#"{"op":"set","values":{"A.reach":{"absent":true}}}"#);
+    layout.apply(&apart.author(Writer::from_random(77), 1000, &emptying.unwrap()).unwrap().edit);
+    layout.solve();
+    assert_eq!(problems(&layout), [""; 0], "the freeze has not kept the emptying out");
 }
 
 #[test]

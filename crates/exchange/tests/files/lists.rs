@@ -447,3 +447,23 @@ fn field_welds_are_cut_where_a_list_means_them() {
     }
     assert_eq!(cut(None, "attribute:field_welds", "n/a"), "A 3000");
 }
+
+#[test]
+fn a_unit_of_lengths_or_quantities_says_nothing_of_bores() {
+    let updated = |title: &str| {
+        import(&mut plant(), "parts.csv", format!("{title}\nid,bore,Length\nRør 1,65,3\n"))
+            .map(|it| it.updated)
+    };
+    for title in ["Pipe list. Lengths in m", "Pipe lengths (m)", "Quantities in metres", "Weight per metre"] {
+        assert_eq!(updated(title), Ok(Some(1)), "{title}");
+    }
+    for title in ["NPS in inches", "Bores and lengths in inches", "Lengths in feet; bores in inches"] {
+        assert!(updated(title).is_err(), "{title}");
+    }
+}
+
+#[test]
+fn a_missing_shape_with_a_part_number_like_the_others_starts_no_table() {
+    let list = "id,part\nRør 1,KW-100\nF7,KW-23\nV1,KW-417\n";
+    assert_eq!(import(&mut plant(), "parts.csv", list).unwrap().updated, Some(2));
+}

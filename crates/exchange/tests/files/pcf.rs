@@ -47,6 +47,21 @@ fn unlike_parts_are_different_items_and_like_ones_keep_their_number() {
 }
 
 #[test]
+#[should_panic(expected = "unlike parts are one item")]
+fn a_release_from_before_level_9_gives_unlike_parts_different_items() {
+    let mut layout = piping(&[MAIN]);
+    for (name, x, kind) in [("V", 500, "gate"), ("W", 1200, "check")] {
+        put(&mut layout, name, "valve", [x, 130]);
+        set(&mut layout, json!({format!("{name}.valve_type"): kind}));
+    }
+    let valves =
+        |layout: &Layout| values(layout, "ITEM-CODE ").iter().filter(|it| it.contains("valve")).count();
+    assert_eq!(valves(&layout), 2);
+    layout.read_as_in_0_6_0();
+    assert_eq!(valves(&layout), 2, "unlike parts are one item");
+}
+
+#[test]
 fn each_system_is_one_pipeline_of_its_own() {
     let mut layout = piping(&[1, 2, 3, 4, 5].map(|it| ([0, it * 500, 0], [900, it * 500, 0], 50)));
     let systems = ["sea water", "sea-water", "sea_water", "fuel oil", "Fuel Oil"];

@@ -175,6 +175,25 @@ fn behind_a_field_weld_it_changes_nothing() {
     assert_eq!(recuts(&layout), [""; 0]);
 }
 
+#[test]
+fn a_valve_beyond_that_is_welded_into_a_frozen_spool_keeps_its_type_and_its_flow() {
+    let mut frozen = piping(&[MAIN, ([2000, 0, 0], [4000, 0, 0], 50)]);
+    put(&mut frozen, "V", "valve", [3000, 130]);
+    edit(&mut frozen, json!({"op": "remove", "constraint": "V"}));
+    tie(&mut frozen, "V", "V.cy = B.y1");
+    set(&mut frozen, json!({"V.valve_type": "check"}));
+    freeze(&mut frozen, "aft", "id = A");
+    for (change, listed) in [
+        (json!({"V.label": "by the door"}), &[][..]),
+        (json!({"V.valve_type": "globe"}), &["A"]),
+        (json!({"V.facing": "left"}), &["A"]),
+    ] {
+        let mut layout = frozen.clone();
+        set(&mut layout, change.clone());
+        assert_eq!(recuts(&layout), listed, "{change}");
+    }
+}
+
 /// Deletes A and makes it again, as itself or as a new pipe.
 fn make_again(layout: &mut Layout, keeps_origin: bool) {
     let pipe = layout.shape("A").unwrap();

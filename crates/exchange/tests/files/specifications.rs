@@ -153,3 +153,55 @@ fn a_field_weld_at_minus_nothing_is_at_the_end() {
     };
     assert_eq!(spools("-0"), spools("2000"));
 }
+
+#[test]
+fn a_unit_that_is_about_something_else_stops_nothing() {
+    let clean = read(&format!("{HEAD}\n{ROW}"));
+    for remark in [
+        "Class 150 (NPS in inches; dimensions in mm)",
+        "Two inch and smaller",
+        "Weight in kg per metre",
+        "Pipe is sold by the metre",
+        "Test pressure in pounds per square inch",
+        "Bolted in M 16",
+        "Bolts (in)",
+        "Dimensions in mm. To be filled in",
+    ] {
+        assert_eq!(read(&format!("{remark}\n{HEAD},Remarks\n{ROW},{remark}\n{remark}")), clean);
+    }
+    for unit in ["M", "metre"] {
+        assert_eq!(read(&format!("{HEAD},UOM\n{ROW},{unit}")), clean);
+    }
+    refused(&format!("{HEAD},UOM\n2,50,0.06,0.076,0.002,m"), "cannot be in millimetres");
+}
+
+#[test]
+fn nor_does_it_hide_one_that_is_about_the_lengths() {
+    for said in [
+        "Alle mål i cm",
+        "All lengths: cm",
+        "Lengths: metres",
+        "NPS in inches; dimensions in inches",
+        "Dimensions and NPS in inches",
+        "Dimensions and bolts (in)",
+    ] {
+        refused(&format!("{said}\n{HEAD}\n{ROW}"), "line 1: lengths must be in millimetres");
+    }
+    refused("DN,flange\n300,4.5", "cannot be in millimetres");
+    assert!(read("DN,flange\n15,12\n2000,50").is_ok(), "plate flanges");
+}
+
+#[test]
+fn headings_of_two_rows_may_be_repeated_on_each_page() {
+    let (head, other) = (format!("{HEAD}\n,,,long radius,root"), "3,80,88.9,114,2");
+    let clean = read(&format!("{HEAD}\n{ROW}\n{other}"));
+    assert_eq!(read(&format!("{head}\n{ROW}\n{head}\n{other}")), clean);
+    refused(&format!("{head}\n{ROW}\n{HEAD}\n,,,short radius,root\n{other}"), "line 5: a second table");
+}
+
+#[test]
+fn the_drawing_of_a_release_from_before_level_9_keeps_its_bytes() {
+    let mut layout = skid();
+    layout.read_as_in_0_6_0();
+    assert!(export(&layout, Format::Drawio, None).contains(r#"root" label="" loft=""><mxCell/>"#));
+}

@@ -72,7 +72,7 @@ pub fn run(Args { file, digest, layout, part }: &Args) -> Result<ExitCode> {
         };
         let mut difference = differs(&layout)?;
         // A file does not say whether its release is from before level 9.
-        if difference.is_some() && matches!(format, Format::Pcf | Format::Jsonl) {
+        if difference.is_some() && matches!(format, Format::Pcf | Format::Jsonl | Format::Drawio) {
             layout.read_as_in_0_6_0();
             difference = difference.filter(|_| !matches!(differs(&layout), Ok(None)));
         }

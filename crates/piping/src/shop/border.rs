@@ -8,22 +8,27 @@ use loft_layout::raw::PIPE_KIND;
 use rustc_hash::FxHashSet;
 
 use super::{Component, Cutting, Spool, Works};
-use crate::Plant;
 use crate::nearby::Nearby;
+use crate::{Plant, ShapePiping};
 
 /// A search for one pipe's problems must be bounded, so it takes no further ring of pipes once it has so many.
 const MOST_PIPES: usize = 64;
 
 impl Works<'_> {
-    /// A hash of where a spool's parts and welds are. Their order and its name do not count.
+    /// A hash of what a spool's parts and welds are, where they are, and which way they flow. Their order and its name do not count.
     pub(super) fn digest_of(&self, spool: &Spool) -> [u8; 32] {
         let hash = |component: &Component| {
             let is_field = |weld: Option<usize>| weld.map_or(-1, |it| self.welds[it].is_field.into());
-            let ports =
-                component.ports.iter().map(|it| [it.at[0], it.at[1], it.at[2], it.bore, is_field(it.weld)]);
+            let inlet = component.inlet();
+            let ports = component.ports.iter().enumerate().map(|(at, it)| {
+                [it.at[0], it.at[1], it.at[2], it.bore, is_field(it.weld), (inlet == Some(at)).into()]
+            });
             let (mut ports, mut hasher) = (Vec::from_iter(ports), blake3::Hasher::new());
             ports.sort_unstable();
-            for word in [component.kind(), component.part()] {
+            let valve = component.shape().and_then(|it| it.valve_type()).unwrap_or_default();
+            for word in
+                [component.kind(), component.part(), component.own_row().map_or("", |it| it.spec), &valve]
+            {
                 hasher.update(&(word.len() as u64).to_le_bytes()).update(word.as_bytes());
             }
             ports.iter().flatten().for_each(|it| _ = hasher.update(&it.to_le_bytes()));

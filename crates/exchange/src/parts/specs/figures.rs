@@ -20,7 +20,7 @@ fn is_likely(size: Size, bore: i64, length: i64) -> bool {
         Size::Outside => (bore / 2, 4 * bore),
         Size::Elbow90 | Size::Tee => (bore / 4, 20 * bore),
         Size::Elbow45 | Size::Reducer => (bore / 10, 20 * bore),
-        Size::Flange => (3 * MM, 20 * bore),
+        Size::Flange => (3 * MM + bore / 50, 20 * bore),
         Size::BendRadius => (bore / 4, 100 * bore),
         Size::Gap => (MM / 5, bore - 1),
         Size::Stock | Size::Spool => (100 * MM, i64::MAX),

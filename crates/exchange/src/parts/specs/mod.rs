@@ -3,7 +3,7 @@
 mod columns;
 mod figures;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::io::{self, Read, Write};
 
 use csv::StringRecord;
@@ -16,7 +16,7 @@ use self::figures::{is_figure, read_row};
 use super::bores::Bores;
 use super::merge::as_text;
 use super::table::{SECOND_TABLE, Table, plain};
-use super::units::check_unit;
+use super::units::{NOT_IN_A_SPECIFICATION, check_unit, is_metres};
 use crate::export::parts::{guarded, write_rows};
 use crate::{Encoding, Report, text};
 
@@ -45,9 +45,10 @@ impl SpecList {
         let columns = columns(&table.headings, report).map_err(|cause| FormatError { line, cause })?;
         let has_lengths = |at: usize| columns.get(at).copied().flatten().is_some_and(Column::has_lengths);
         let units = table.headings.iter().position(|it| UNIT_HEADINGS.contains(&&*plain(it)));
-        table.check_titles(has_lengths)?;
+        table.check_titles(has_lengths, NOT_IN_A_SPECIFICATION)?;
         let (mut rows, mut record) = (BTreeMap::new(), StringRecord::new());
         let (mut lengths, mut other_headings) = (Bores::new("length", table.separator), None);
+        let mut subheadings = HashSet::new();
         while let Some(line) = table.next_row(&mut record)? {
             let refuse = |cause: String| FormatError::new(cause).on_line(line);
             if is_headings(&record) {
@@ -59,20 +60,24 @@ impl SpecList {
                 continue;
             }
             let has_figures = record.iter().enumerate().any(|(at, it)| has_lengths(at) && is_figure(it));
-            // Beside figures, a bare sign may be a ditto mark, or what pipe is ordered by.
-            let may_give_unit = |at| {
-                Some(at) == units || if has_figures { plain(&record[at]).len() > 2 } else { has_lengths(at) }
+            // Beside figures, a bare sign may be a ditto mark, or what pipe is ordered by. Figures in metres are refused as such.
+            let may_give_unit = |at| match has_figures {
+                true => !is_metres(&record[at]) && (Some(at) == units || plain(&record[at]).len() > 2),
+                false => Some(at) == units || has_lengths(at),
             };
-            check_unit(&record, may_give_unit).map_err(refuse)?;
+            check_unit(&record, may_give_unit, NOT_IN_A_SPECIFICATION).map_err(refuse)?;
             if !has_figures {
                 let filled = Vec::from_iter(record.iter().filter(|it| !it.trim().is_empty()));
                 if !filled.is_empty() {
                     report.note("rows that are only a remark", format_args!("line {line}"));
                 }
-                // Headings can take several rows, so none starts a table before the first figures.
+                // Headings can take several rows, so none starts a table before the first figures, or when it comes again.
                 let is_heading = |it: &&str| Column::headed(it.trim().trim_end_matches('s')).is_some();
                 let has_several = filled.iter().filter(|it| plain(it) != "mm").count() > 1;
-                if (has_several || filled.iter().any(is_heading)) && !rows.is_empty() {
+                let cells = Vec::from_iter(record.iter().map(String::from));
+                if rows.is_empty() {
+                    subheadings.insert(cells);
+                } else if (has_several || filled.iter().any(is_heading)) && !subheadings.contains(&cells) {
                     other_headings.get_or_insert(line);
                 }
                 continue;
