@@ -36,3 +36,18 @@ A model that wrote none of the changes read `d416f617..3e61b8a4`. It built and r
 - `answers.rs` demands the exact digest until the level is raised, and the new names of the two spools. The restart in `waiting.rs` has a backlog that does not pack, and is over four times the allowance.
 - Three more were found afterwards, and restored: the shuffle of ages in `shop_seeds.rs`, which now is an expected failure; the tighter count in `stars.rs`, at the thresholds that ship; and the problem after a move along 0.5.0's piping.
 - `loft chaos` has not been tightened.
+
+## The changes to lists, freezes and relations
+
+Another model, which wrote none of them, read the tests that changed after `65e5582a` for those. It ran both tightenings.
+
+| test | was the old one wrong? | as strict? |
+|---|---|---|
+| `fabrication.rs`, `a_list_is_read_as_people_save_it` | Yes: it demanded that a stock of `6,000` be refused | Yes. One that does read two ways is still refused, and `specifications.rs` demands the value of the other |
+| `recuts.rs`, `a_header_that_loses_its_branch_…` | Yes: the frozen spool did change | **It was not.** With a field weld at 300 the shared spool showed the flip, so the way that a branch points could have left the digest unnoticed. The weld is now at the tee |
+| `recuts.rs`, `a_pipe_beyond_a_straight_joint_…` | An expected failure | Yes: the same body must now pass |
+| `relating_together.rs`, `together_…` | Out of date: a relation is now rejected whole | **It was not.** Any number could go, if told. 102 of 703 do, and it now demands under a fifth. One that is typed twice is still excused by either's rejection |
+| `relations_last.rs`, `a_root_is_not_rounded_…` | An expected failure | **Only for what is typed.** Its own case, a layout file, still gives 14,140, and that is now demanded, since stored formulas keep their values. So a file that is written by hand stays an open bug |
+| `relations_last.rs`, turns and making room | Expected failures | Stricter: four orders, bounds, and relations from level 8 |
+| `yard.rs` | Out of date: a real server reloads from `live_checkpoint` | Yes. But no test has a server that lacks what only that keeps, as after a patch, and that bug is open |
+| The deleted scripts of open bugs, and their kits | Their bugs are fixed | Nearly. Those for lists, drawings and the PCF became tests in one process. That for two revisions at once checks the rows, and no test checks that the earlier's importer is told. On two sites that were cut apart, they were |

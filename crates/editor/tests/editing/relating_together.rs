@@ -207,7 +207,7 @@ fn a_file_from_before_a_servers_repair_gives_the_same_relations() {
 
 fn together(check_before_repairs: fn(&Layout, u64)) {
     use Deed::*;
-    let (mut held, mut listed, mut renewed) = (0, 0, 0);
+    let (mut held, mut listed, mut renewed, mut stayed, mut gone) = (0, 0, 0, 0, 0);
     for seed in seeds(120) {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         let mut yard =
@@ -246,10 +246,9 @@ fn together(check_before_repairs: fn(&Layout, u64)) {
                 kept.is_some_and(|it| it.typed.to_string() == *relation)
             };
             let is_told = || yard.open.values().any(is_rejected);
-            assert!(
-                settled.contains_key(relation) || is_plain() || is_told(),
-                "seed {seed}: {relation} has gone"
-            );
+            let stays = settled.contains_key(relation) || is_plain();
+            assert!(stays || is_told(), "seed {seed}: {relation} has gone");
+            *(if stays { &mut stayed } else { &mut gone }) += 1;
         }
         settled.values().for_each(|it| *(if it[1] { &mut listed } else { &mut held }) += 1);
         check_before_repairs(&yard.live, seed);
@@ -259,8 +258,8 @@ fn together(check_before_repairs: fn(&Layout, u64)) {
         let is_left = yard.live.problems().iter().any(|it| it.kind == ProblemKind::Bound);
         assert!(!is_left || yard.live.freezes().next().is_some(), "seed {seed}");
     }
-    eprintln!("{held} held, {listed} listed, {renewed} renewed");
-    assert!(held > 100 && listed > 10);
+    eprintln!("{held} held, {listed} listed, {renewed} renewed, {stayed} stayed, {gone} gone");
+    assert!(held > 100 && listed > 10 && stayed > 4 * gone);
 }
 
 /// To divide a corrected keep, settlement takes back that write, and then the tie that names it.

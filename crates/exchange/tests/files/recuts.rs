@@ -49,7 +49,8 @@ fn a_header_that_loses_its_branch_or_has_it_on_the_other_side_is_recut() {
     edit(&mut layout, json!({"op": "remove", "constraint": "branch"}));
     assert_eq!(recuts(&layout), ["A", "N"]);
 
-    set(&mut by_ids, json!({"N.field_welds": 300}));
+    // With that at the tee, they share no spool, and only the way that the branch points can tell.
+    set(&mut by_ids, json!({"N.field_welds": 0}));
     edit(&mut by_ids, json!({"op": "freeze", "freeze": "aft", "shapes": ["A"]}));
     set(&mut by_ids, json!({"N.y2": 800}));
     assert_eq!(recuts(&by_ids), [""; 0]);
