@@ -82,7 +82,7 @@ An author looks for a group's gears once, and compiles no template that is in us
 The plain way is taken while any constraint waits or an import is being raised, for texts, gears and what a freeze holds, and for a template's first use in an edit. An author also takes it in a layout with relations. So one person's typed gap gains nothing.
 
 **A burst** had two sends and a merge for each edit. `loft client` and the player now take waiting requests for a millisecond between turns. A lone edit goes at once.
-With 4,096 edits unsaved they take turns as before, so that a long script is not refused sooner. What is left is 39 µs an edit, where 60 ms would allow 12.
+With 4,096 edits unsaved they take turns as before, so that a long script is not refused sooner. What is left is 39 µs an edit, where 60 ms would allow 12. That [proved to be the node's pacing](what-a-large-edit-costs-its-author.md#two-wrong-guesses).
 
 **A large item is deflated once** for all sites. It was deflated for each, and none was sent until all were done. That should save up to 8 ms on a scattered move, which these runs cannot show. Rows of the record that fit a kilobyte take one allocation, and an equation with no gap no longer formats an error to find that out.
 

@@ -8,4 +8,4 @@
 
 **Test.** `a_move_through_a_relation_that_is_lost_is_told_and_comes_back`, the seeded `one_that_is_knowingly_replaced_is_not`, and `a_move_through_a_relation_is_asked_about_once_its_row_has_changed`.
 
-**Cost.** Its author looks at each restated equation once for every edit. It needs a relation with a key, and does not cover a fitting's seat.
+**Cost.** Its author looked at each restated equation for every edit, and now looks [at far fewer](../what-a-large-edit-costs-its-author.md). It needs a relation with a key, and does not cover a fitting's seat.
