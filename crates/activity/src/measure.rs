@@ -170,8 +170,17 @@ pub(crate) fn reach(layout: &Layout, row: &Replaced) -> Vec<Attr> {
     let own = own.chain(
         places(row).filter_map(|(shape, field)| Some(raw.rival_of(raw.find_shape(shape)?, &field)?.1)),
     );
-    let own = own.chain(revived(layout, row));
+    let own = own.chain(revived(layout, row)).chain(pinned(layout, row));
     downstream(layout, own.chain(constraints.flat_map(|con| adjustable(solver, con))))
+}
+
+/// What a step's freezes hold and may have moved. Its row lists only what they put back before the keeps were corrected.
+fn pinned(layout: &Layout, row: &Replaced) -> Vec<Attr> {
+    let (raw, solver) = (layout.raw(), layout.raw().solver());
+    let made = row.freezes.then(|| raw.freezes()).into_iter().flatten();
+    let pins = made.filter(|(id, _)| id.with_part(0) == row.edit).flat_map(|(_, it)| it.values());
+    let attrs = pins.filter_map(|(shape, field, _)| raw.attr_of(shape.resolve(row.edit), &field));
+    attrs.filter(|&it| it.is_cell() && (solver.keep(it).is_some() || solver.group_of(it).is_some())).collect()
 }
 
 /// The attributes that had been taken away unseen by a step's freezes. Its row lacks those whose pins are empty.
@@ -183,10 +192,14 @@ fn revived(layout: &Layout, row: &Replaced) -> Vec<Attr> {
 }
 
 /// Whether a step is a thaw, and no more, given the layout that it left. A later edit of its gesture may share its row.
+/// One whose values do not all show has moved something, as when another freeze held them otherwise.
 pub(crate) fn is_plain_thaw(layout: &Layout, row: &Replaced) -> bool {
     let raw = layout.raw();
     let is_thaws = |(shape, field, _): &(Id, Field, _)| {
-        raw.attr_of(*shape, field).is_none_or(|it| raw.solver().written(it).1.with_part(0) == row.edit)
+        raw.attr_of(*shape, field).is_none_or(|it| {
+            let (value, write) = raw.solver().written(it);
+            write.with_part(0) == row.edit && (value == ABSENT || value == raw.solver().value(it))
+        })
     };
     row.only_thaws() && row.writes.iter().all(is_thaws)
 }
