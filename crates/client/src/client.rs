@@ -696,7 +696,11 @@ impl Client {
 
     /// Waits for input or the timer, and advances the copy once.
     async fn step(&mut self) -> Result<()> {
-        if !self.has_input && !self.copy.has_patch_waiting() {
+        if !self.has_input && self.copy.passed().is_some() {
+            // A timer would sleep for up to a millisecond between two slices.
+            tokio::task::yield_now().await;
+            _ = poll_fn(|context| Poll::Ready(self.poll_news(context))).await?;
+        } else if !self.has_input && !self.copy.has_patch_waiting() {
             poll_fn(|context| self.poll_input(context)).await?;
         }
         if self.memos.is_some() {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use loft_authoring::Author;
-use loft_layout::{DecodeError, Layout, Priority, Refusal, Request, Sight, Writer};
+use loft_layout::{DecodeError, Layout, Priority, Refusal, Remarks, Request, Sight, Writer};
 use loft_wire::{LACKS_EDITS, ToCopy, ToServer, Vector};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -37,8 +37,10 @@ pub struct LocalCopy {
     /// Empty between calls.
     pub(crate) frames: loft_layout::Frames,
     pub(crate) overheard: loft_layout::Overheard,
-    /// What the layout holds of the feed. Own edits that have not come back in it are extra.
+    /// What the layout and `slicing` hold of the feed. Own edits that have not come back in it are extra.
     pub(crate) vector: Vector,
+    pub(crate) slicing: Option<Box<crate::slicing::Slicing>>,
+    pub(crate) latest_large: crate::slicing::LatestLarge,
     /// What the layout, or a restored edit, rests on beyond `vector`.
     pub(crate) needs: Vector,
     pub(crate) state: State,
@@ -120,6 +122,8 @@ impl LocalCopy {
             frames: Default::default(),
             overheard: Default::default(),
             vector: Vector::default(),
+            slicing: None,
+            latest_large: Default::default(),
             needs,
             state: State::Empty,
             writer: config.writer(random.random()),
@@ -194,14 +198,14 @@ impl LocalCopy {
         let mut authored = self.layout.authoring_at_level(self.level.0, author)?;
         let goes_on = self.streak.goes_on_with(&authored.edit, self.syncs.last_id());
         if !goes_on || authored.edit.named_of_others().next().is_some() {
-            authored.state_rulings(self.vector.rulings);
+            authored.state_rulings(self.vector().rulings);
         }
         self.layout.keep_in_reserve(authored.state_in_full());
-        let edit =
-            Bytes::from(match self.config.send_unstored.then(|| self.outbox.take_journal_slot()).flatten() {
-                Some(slot) => authored.edit.encode_after_journal(slot),
-                None => authored.edit.encode(),
-            });
+        let edit = Bytes::from(authored.edit.encode_with(Remarks {
+            journal_slot: self.config.send_unstored.then(|| self.outbox.take_journal_slot()).flatten(),
+            calm_ticks: self.latest_large.calm_ticks(&authored.edit, self.level),
+        }));
+        self.latest_large.note(&authored.edit);
         let ticket = self.outbox.push(&authored.edit, edit.clone());
         self.own.await_verdicts(&authored.edit, self.syncs.last_id());
         self.note_own(&authored.edit, ticket);
@@ -340,6 +344,10 @@ impl LocalCopy {
             Err(failure) => self.fail_over(now_us, failure),
             Ok(()) => {}
         }
+        if self.slicing.is_some() {
+            self.take_slice(now_us);
+            self.settle_merged();
+        }
         if let Some(failure) = self.connection.as_mut().and_then(|it| it.own.failure.take()) {
             self.lose_first(now_us, failure);
         }
@@ -398,6 +406,7 @@ impl LocalCopy {
             self.opening_timer(),
             self.keeping_timer(),
             self.depot_timer(),
+            self.slicing_timer(),
         ]
         .into_iter()
         .flatten()
@@ -485,11 +494,6 @@ impl LocalCopy {
     /// The writers of own edits, with those that it recalls, oldest first.
     pub fn writers(&self) -> impl Iterator<Item = Writer> {
         self.inbox.writers()
-    }
-
-    /// What the layout holds of the feed, in compact form.
-    pub fn vector(&self) -> &Vector {
-        &self.vector
     }
 
     /// The time at this copy's server.

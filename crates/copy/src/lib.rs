@@ -6,7 +6,7 @@
 //!
 //! Invariants (`state.rs` has its states, and those that debug builds assert at every step):
 //! - Between calls the layout is solved, and holds everything fed so far plus every unsaved edit that is not
-//!   [set aside](Event::SetAside).
+//!   [set aside](Event::SetAside). Only a large edit, and what waits for it, may take a few more: see `slicing.rs`.
 //! - An edit is reported as saved only on evidence that servers have that very edit, and never for its number.
 //! - The layout never goes back: a server must cover all that this copy has seen before it serves it.
 //! - Every run writes under a new writer, so a restored or cloned journal can only cause resends. An edit has one
@@ -48,6 +48,7 @@ mod saving;
 mod second;
 mod send;
 mod shelving;
+mod slicing;
 mod state;
 mod stored;
 mod streak;
@@ -66,6 +67,7 @@ pub use loft_record::{Matter, Report, Side};
 pub use mishaps::{Renaming, ToldId};
 pub use nap::Dozing;
 pub use output::{Action, Applied, Event, Link, Record, STRANDED, Store, set_aside_message};
+pub use slicing::Passed;
 pub use stored::{Folded, Held, Keep, Owner, StoredCopy};
 pub use telling::Memo;
 pub use uplink::Uplink;

@@ -6,15 +6,14 @@
 
 use std::collections::BTreeSet;
 
-use bytes::Bytes;
-use loft_layout::{Edit, Frames, Layout, Ruling, Trace, Verdict, Writer};
+use loft_layout::{Edit, Layout, Ruling, Trace, Verdict, Writer};
 use loft_wire::{FeedItem, Last, Position, Tally, ToCopy, Vector};
 
 use crate::branch::Lag;
 use crate::connection::{Connection, Failure};
 use crate::copy::joined;
-use crate::inbox::Inbox;
 use crate::outbox::Unsaved;
+use crate::slicing::LatestLarge;
 use crate::state::Staleness;
 use crate::stored::Source;
 use crate::twins::{PARTING_SYNC, Parting};
@@ -43,8 +42,7 @@ impl Reload {
 }
 
 /// What merging a feed item did.
-pub(crate) enum Merged<'a> {
-    Edit { writer: Writer, seq: u64, bytes: &'a Bytes, fresh: bool },
+pub(crate) enum Merged {
     Verdict(Verdict),
     Retirement,
 }
@@ -60,15 +58,21 @@ impl LocalCopy {
         let result = messages.drain(..).try_for_each(|message| self.route(now_us, message, &mut reload));
         let result = result.and_then(|()| self.receive_second(now_us, &mut messages));
         self.messages = messages;
+        self.settle_merged();
+        result.map_err(|failure| self.blame_level(failure))
+    }
+
+    /// Makes the layout fit to be read.
+    pub(crate) fn settle_merged(&mut self) {
         self.frames.finish(&mut self.layout);
         // A feed that is not yet past the retirement may bring a second batch with a retired writer's edit.
         let mut connections = self.connection.iter().chain(&self.second);
-        if self.has_retired && connections.all(|it| it.arrears.owed().rulings == 0) {
+        let is_past = self.connection.is_some() && self.slicing.is_none();
+        if self.has_retired && is_past && connections.all(|it| it.arrears.owed().rulings == 0) {
             self.has_retired = false;
             self.layout.forget_retired(|_| false);
         }
         self.layout.solve();
-        result.map_err(|failure| self.blame_level(failure))
     }
 
     pub(crate) fn connection(&mut self) -> &mut Connection {
@@ -76,6 +80,7 @@ impl LocalCopy {
     }
 
     fn route(&mut self, now_us: u64, message: ToCopy, reload: &mut Option<Reload>) -> Result<(), Failure> {
+        self.finish_slicing_before(&message);
         if !matches!(message, ToCopy::Feed(_) | ToCopy::Heartbeat { .. } | ToCopy::Saved { .. }) {
             self.frames.finish(&mut self.layout);
         }
@@ -131,7 +136,7 @@ impl LocalCopy {
                 for item in &items {
                     // The snapshot may be older than the copy, which has then reported some of these.
                     let is_news = vector.rulings >= self.vector.rulings;
-                    merge(layout, None, vector, item, edits_in(item)?, |merged| match merged {
+                    merge(layout, vector, item, edits_in(item)?, |merged| match merged {
                         Merged::Verdict(verdict) if is_news => verdicts.push(verdict),
                         Merged::Retirement => self.has_retired = true,
                         _ => {}
@@ -248,54 +253,69 @@ impl LocalCopy {
     }
 
     fn feed(&mut self, now_us: u64, item: &FeedItem, edits: Vec<Edit>) -> Result<(), Failure> {
-        if let FeedItem::Patch { tally, .. } = item {
-            return self.patch(now_us, item, tally);
-        }
-        self.show_on_branch(&edits);
-        if matches!(item, FeedItem::Ruling { ruling, .. } if !ruling.is_empty()) {
-            self.outdate_branch(Lag::Slight);
-        }
-        if self.config.has_undo {
-            let theirs = edits.iter().filter(|it| self.own.writers().all(|own| own != it.writer));
-            theirs.for_each(|edit| self.overheard.note(edit));
-        }
-        let LocalCopy {
-            layout,
-            inbox,
-            vector,
-            own,
-            events,
-            config,
-            connection,
-            has_retired,
-            outbox,
-            frames,
-            ..
-        } = self;
         let mut saved = Vec::new();
-        merge(layout, Some((inbox, frames)), vector, item, edits, |merged| match merged {
-            Merged::Edit { writer, seq, bytes, fresh } => {
-                if fresh && config.report_applied {
-                    events.push_back(Event::Applied { writer, seq });
-                }
-                if connection.as_ref().is_some_and(|connection| connection.names(writer)) {
-                    saved.push((writer, seq, bytes));
-                } else {
-                    outbox.share.note_company(now_us);
-                }
+        match item {
+            FeedItem::Patch { tally, .. } => return self.patch(now_us, item, tally),
+            FeedItem::Ruling { number, ruling, .. } if *number > self.vector.rulings => {
+                self.take_ruling(*number, read_ruling(*number, ruling, &self.vector)?)
             }
-            Merged::Verdict(verdict) => own.report(verdict, events),
-            Merged::Retirement => *has_retired = true,
-        })?;
-        if let &FeedItem::Batch { stream, seq, .. } = item {
-            self.needs.seal(Position { stream, seq });
+            FeedItem::Ruling { .. } => {}
+            &FeedItem::Batch { stream, seq, edits: ref encoded } => {
+                let mut edits = edits.into_iter();
+                for (place, bytes) in encoded.iter().enumerate() {
+                    read_ahead(&self.layout, place, edits.as_slice());
+                    let Some(edit) = edits.next() else { break };
+                    if self.connection.as_ref().is_some_and(|connection| connection.names(edit.writer)) {
+                        saved.push((edit.writer, edit.seq, bytes));
+                    } else {
+                        self.outbox.share.note_company(now_us);
+                    }
+                    self.take_edit(edit, bytes, &encoded[..place]);
+                }
+                self.needs.seal(Position { stream, seq });
+            }
         }
+        item.advance(&mut self.vector);
         self.keep_item(now_us, item);
         self.fed(now_us, saved)
     }
 
+    pub(crate) fn show_edit(&mut self, edit: Edit) {
+        self.note_coming(&edit);
+        let (writer, seq) = (edit.writer, edit.seq);
+        if self.frames.apply(&mut self.layout, edit) && self.config.report_applied {
+            self.events.push_back(Event::Applied { writer, seq });
+        }
+    }
+
+    /// The same for one that the layout may have prepared.
+    pub(crate) fn show_prepared(&mut self, edit: &Edit) {
+        self.note_coming(edit);
+        if self.layout.apply(edit) && self.config.report_applied {
+            self.events.push_back(Event::Applied { writer: edit.writer, seq: edit.seq });
+        }
+    }
+
+    fn note_coming(&mut self, edit: &Edit) {
+        self.show_on_branch(std::slice::from_ref(edit));
+        if self.config.has_undo && self.own.writers().all(|own| own != edit.writer) {
+            self.overheard.note(edit);
+        }
+        self.latest_large.note(edit);
+        self.inbox.note(&mut self.layout, &mut self.frames, edit);
+    }
+
+    pub(crate) fn show_ruling(&mut self, ruling: &Ruling) {
+        self.outdate_branch(Lag::Slight);
+        let verdicts = self.layout.apply_ruling(ruling);
+        self.inbox.tracker.note_verdicts(&verdicts);
+        verdicts.into_iter().for_each(|verdict| self.own.report(verdict, &mut self.events));
+        self.has_retired |= ruling.expiries() > 0;
+    }
+
     /// Merges a patch in place, beside the unsaved edits.
     fn patch(&mut self, now_us: u64, item: &FeedItem, tally: &Tally) -> Result<(), Failure> {
+        self.finish_slicing();
         self.frames.finish(&mut self.layout);
         let writers = self.connection().own.writers.clone();
         // It takes a side of a fork that its maker lacked for deleted, so it is left out if that may be the own.
@@ -304,7 +324,7 @@ impl LocalCopy {
         }
         let states = self.layout.verdict_states();
         self.syncs.mended_upto = 0;
-        merge(&mut self.layout, None, &mut self.vector, item, Vec::new(), |_| {})
+        merge(&mut self.layout, &mut self.vector, item, Vec::new(), |_| {})
             .map_err(|failure| self.state.become_stale(Staleness::BadPatch(failure)))?;
         self.has_retired = true;
         self.keep_item(now_us, item);
@@ -409,6 +429,7 @@ impl LocalCopy {
     /// Edits have come in a snapshot or a patch, which does not say what they named.
     fn skip_merged(&mut self) {
         self.outdate_branch(Lag::Great);
+        self.latest_large = LatestLarge::unknown_in(&self.layout);
         self.layout.solve();
         let unsaved_from_us = self.outbox.edits().iter().map(Unsaved::time_us).min();
         self.inbox.tracker.skip(&self.layout, unsaved_from_us.unwrap_or(u64::MAX));
@@ -430,7 +451,7 @@ impl LocalCopy {
     pub(crate) fn holds_only_the_feed(&self) -> bool {
         let live =
             self.connection.as_ref().is_some_and(|it| it.phase == Phase::Live && it.arrears.is_clear());
-        live && self.outbox.edits().is_empty() && self.needs == Vector::default()
+        live && self.slicing.is_none() && self.outbox.edits().is_empty() && self.needs == Vector::default()
     }
 
     fn set_cut_off(&mut self, cut_off: bool) {
@@ -446,44 +467,43 @@ pub(crate) fn edits_in(item: &FeedItem) -> Result<Vec<Edit>, Failure> {
     edits.map_err(|error| format!("bad edit in batch {stream}@{seq}: {error}").into())
 }
 
+/// Fetches for the rest of a long batch, from some of its places on.
+fn read_ahead(layout: &Layout, place: usize, rest: &[Edit]) {
+    if place > 0 && place.is_multiple_of(EDITS_READ_AHEAD) {
+        layout.anticipate(rest.iter().take(EDITS_READ_AHEAD));
+    }
+}
+
+/// What a ruling that is past a vector does to a layout, if anything.
+fn read_ruling(number: u64, ruling: &[u8], vector: &Vector) -> Result<Option<Ruling>, Failure> {
+    if number > vector.rulings + 1 {
+        return Err(format!("the feed skipped from ruling {} to {number}", vector.rulings).into());
+    }
+    let ruling = (!ruling.is_empty()).then(|| Ruling::decode(ruling)).transpose();
+    ruling.map_err(|error| format!("bad ruling {number}: {error}").into())
+}
+
 /// Applies one feed item, with its edits, and does not solve. The vector passes it only if all of it could be read.
-pub(crate) fn merge<'a>(
+pub(crate) fn merge(
     layout: &mut Layout,
-    mut running: Option<(&mut Inbox, &mut Frames)>,
     vector: &mut Vector,
-    item: &'a FeedItem,
+    item: &FeedItem,
     edits: Vec<Edit>,
-    mut report: impl FnMut(Merged<'a>),
+    mut report: impl FnMut(Merged),
 ) -> Result<(), Failure> {
     match item {
-        FeedItem::Batch { edits: encoded, .. } => {
-            let mut edits = edits.into_iter();
-            for (place, bytes) in encoded.iter().enumerate() {
-                if place > 0 && place.is_multiple_of(EDITS_READ_AHEAD) {
-                    layout.anticipate(edits.as_slice().iter().take(EDITS_READ_AHEAD));
-                }
-                let Some(edit) = edits.next() else { break };
-                let (writer, seq) = (edit.writer, edit.seq);
-                let fresh = match &mut running {
-                    Some((inbox, frames)) => {
-                        inbox.note(layout, frames, &edit);
-                        frames.apply(layout, edit)
-                    }
-                    None => layout.apply(&edit),
-                };
-                report(Merged::Edit { writer, seq, bytes, fresh });
+        FeedItem::Batch { .. } => {
+            for (place, edit) in edits.iter().enumerate() {
+                read_ahead(layout, place, &edits[place..]);
+                layout.apply(edit);
             }
         }
-        FeedItem::Ruling { number, .. } if *number > vector.rulings + 1 => {
-            return Err(format!("the feed skipped from ruling {} to {number}", vector.rulings).into());
-        }
-        FeedItem::Ruling { number, ruling, .. } if *number > vector.rulings && !ruling.is_empty() => {
-            let ruling = Ruling::decode(ruling).map_err(|error| format!("bad ruling {number}: {error}"))?;
-            let verdicts = layout.apply_ruling(&ruling);
-            running.into_iter().for_each(|(inbox, _)| inbox.tracker.note_verdicts(&verdicts));
-            verdicts.into_iter().map(Merged::Verdict).for_each(&mut report);
-            if ruling.expiries() > 0 {
-                report(Merged::Retirement);
+        FeedItem::Ruling { number, ruling, .. } if *number > vector.rulings => {
+            if let Some(ruling) = read_ruling(*number, ruling, vector)? {
+                layout.apply_ruling(&ruling).into_iter().map(Merged::Verdict).for_each(&mut report);
+                if ruling.expiries() > 0 {
+                    report(Merged::Retirement);
+                }
             }
         }
         FeedItem::Ruling { .. } => {}

@@ -63,7 +63,10 @@ impl LocalCopy {
                     | ToCopy::Reached { .. }
                     | ToCopy::Forked(_)
                     | ToCopy::Synced { .. }),
-                ) => self.act(now_us, told)?,
+                ) => {
+                    self.finish_slicing_before(&told);
+                    self.act(now_us, told)?
+                }
                 _ => {
                     is_sound = false;
                     break;

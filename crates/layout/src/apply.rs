@@ -14,6 +14,7 @@ use crate::{CarriedKeep, Edit, Id, Layout, Op, Priority, Ref, WrittenBy};
 pub const FETCHED_OPS: usize = 64;
 
 /// An edit that is part-way applied.
+#[derive(Clone)]
 pub struct Context {
     /// Its priority.
     pub edit: Priority,
@@ -64,12 +65,20 @@ impl Layout {
     }
 
     pub(crate) fn apply_ops(&mut self, edit: &Edit) {
-        let mut context = Context::new(edit.priority());
         self.note_heirs(edit);
         let (mut last_removed, replaced) = (Priority::default(), self.replaced_by(edit));
-        self.apply_runs(&mut context, start_of(&edit.ops), &edit.ops, |layout, op| {
-            layout.note_removed(edit.priority(), op, &mut last_removed)
-        });
+        let (mut context, put_off, next) =
+            self.take_up_preparation(edit).unwrap_or_else(|| (Context::new(edit.priority()), Vec::new(), 0));
+        for places in put_off.into_iter().chain(std::iter::once(next..edit.ops.len())) {
+            // The definitions that were put off are on record already.
+            context.accepted = places.start < next;
+            self.apply_runs(
+                &mut context,
+                start_of(&edit.ops) + places.start,
+                &edit.ops[places],
+                |layout, op| layout.note_removed(edit.priority(), op, &mut last_removed),
+            );
+        }
         self.keep_in_reserve(replaced);
         self.release_templates(context);
     }

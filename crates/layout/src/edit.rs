@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::bounds::{Bounds, MAX_DECODED_BYTES, clipped, is_light, take};
 use crate::{
-    Closing, Field, Freeze, Gesture, Id, Key, Post, Priority, Run, Subject, Template, Thaw, Value, Writer,
+    Closing, Field, Freeze, Gesture, Id, Key, Post, Priority, Remarks, Run, Subject, Template, Thaw, Value,
+    Writer,
 };
 
 /// The largest encoded edit. An import is one edit.
@@ -24,9 +25,6 @@ pub(crate) const PARTS_PER_OP: u32 = Priority::PARTS_PER_OP;
 const PACK_FROM_OPS: usize = 10;
 /// Comes before [packed](crate::packed) ops. No zlib stream starts with it.
 pub(crate) const PACKED: u8 = 1;
-
-/// An encoded edit's writer has above it 0, or one more than its [journal slot](Edit::encode_after_journal).
-const SLOT_SHIFT: u32 = Priority::MAX_WRITER.count_ones();
 
 /// The latest time that an edit may have, which leaves the clock room to count on.
 pub const LATEST_TIME: u64 = Priority::MAX_TIME - (1 << 48);
@@ -279,13 +277,6 @@ pub struct Edit {
     pub ops: Vec<Op>,
 }
 
-fn writer_and_slot(marked: u64) -> (Writer, Option<usize>) {
-    match marked >> SLOT_SHIFT {
-        above @ 1..=2 => (Writer(marked & Priority::MAX_WRITER), Some(above as usize - 1)),
-        _ => (Writer(marked), None),
-    }
-}
-
 /// The number of the first of an edit's ops.
 pub fn start_of(ops: &[Op]) -> usize {
     if let Some(&Op::Start { at }) = ops.first() { at as usize } else { 0 }
@@ -324,7 +315,7 @@ impl Edit {
     }
 
     /// The shapes, constraints and checks of other edits that it names.
-    pub(crate) fn names(&self) -> impl Iterator<Item = Id> {
+    pub fn names(&self) -> impl Iterator<Item = Id> {
         let refs = self.ops.iter().flat_map(|op| {
             let (one, more): (_, &[Ref]) = match op {
                 Op::Write { shape: one, .. }
@@ -402,29 +393,19 @@ impl Edit {
             (0, [_, ..]) => crate::deflated::inflate(bytes, bounds)?,
             _ => bounds.read_ops(count, bytes)?,
         };
-        let edit = Self { writer: writer_and_slot(marked).0, seq, time, ops };
+        let edit = Self { writer: Writer(marked).unmarked(), seq, time, ops };
         edit.validate().map(|()| edit)
     }
 
     /// Reads only the writer, number and time of an encoded edit.
     pub fn heading(bytes: &[u8]) -> Result<(Writer, u64, u64), DecodeError> {
         let (marked, seq, time) = postcard::take_from_bytes(bytes)?.0;
-        Ok((writer_and_slot(marked).0, seq, time))
+        Ok((Writer(marked).unmarked(), seq, time))
     }
 
-    /// Its bytes, which also say that its writer's journal may end with the edit before it. Nodes then keep that one's print
-    /// in a slot, 0 or 1, for a later run to prove it saved by. It needs level 8.
-    pub fn encode_after_journal(&self, slot: usize) -> Vec<u8> {
-        let bytes = self.encode();
-        let (writer, rest): (u64, _) =
-            postcard::take_from_bytes(&bytes).expect("an edit starts with its writer");
-        let marked = postcard::to_stdvec(&(writer | (slot as u64 + 1) << SLOT_SHIFT));
-        [&marked.expect("a vector takes any bytes"), rest].concat()
-    }
-
-    /// The slot, if an encoded edit says so.
+    /// The [slot](Remarks::journal_slot), if an encoded edit has one.
     pub fn journal_slot(bytes: &[u8]) -> Option<usize> {
-        writer_and_slot(postcard::from_bytes(bytes).ok()?).1
+        Remarks::of(bytes).journal_slot
     }
 
     /// Checks all that can be checked without a layout.

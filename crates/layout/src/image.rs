@@ -168,6 +168,10 @@ impl<'a> Reads<'a> for Jobs<'_, ReadJob<'a>> {
 impl Layout {
     /// Writes its image.
     pub fn write_image(&self, label: &[u8], file: impl Write + Send) -> io::Result<()> {
+        self.unprepared().write_memory(label, file)
+    }
+
+    fn write_memory(&self, label: &[u8], file: impl Write + Send) -> io::Result<()> {
         let file = Mutex::new((file, 0));
         let append = |bytes: &[u8]| {
             let (file, end) = &mut *file.lock().unwrap_or_else(PoisonError::into_inner);

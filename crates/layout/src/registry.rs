@@ -1,7 +1,7 @@
 //! Finding shapes or constraints by identity and by id, and telling apart those that share an id.
 //!
 //! Of the live ones with one id, the earliest shows it. Each of the others shows it with `~` and its identity.
-//! One that is [hidden](crate::curtains) takes no part in that.
+//! One that is [hidden](crate::curtains) takes no part in that, and one that is [concealed](crate::preparation) is not found at all.
 //! The registry does not store identities: its methods ask for them by slot.
 
 use std::borrow::Cow;
@@ -14,6 +14,7 @@ use loft_solver::Arena;
 use crate::curtains::{ABANDONED, CURTAIN, Hidden, RAISED, is_reserved};
 use crate::edit::MAX_NAME_BYTES;
 use crate::identities::{Guesses, Identities};
+use crate::preparation::Concealed;
 use crate::{Id, Writer, WrittenBy};
 
 const IDENTITY_BYTES: usize = 8;
@@ -58,12 +59,20 @@ pub(crate) struct Registry<const HASH_ALL: bool> {
     by_id: Identities<HASH_ALL>,
     pub hidden: Hidden,
     #[serde(skip)]
+    pub concealed: Concealed,
+    #[serde(skip)]
     earliest: Earliest,
 }
 
 impl<const HASH_ALL: bool> Registry<HASH_ALL> {
     pub fn len(&self) -> usize {
-        self.by_id.len()
+        self.by_id.len() - self.concealed.len()
+    }
+
+    /// Lets the concealed ones be found from now on, and returns them.
+    pub fn reveal(&mut self) -> Concealed {
+        self.earliest = Earliest::default();
+        std::mem::take(&mut self.concealed)
     }
 
     /// How many count towards the limits, which curtains and their locks do not.
@@ -97,6 +106,7 @@ impl<const HASH_ALL: bool> Registry<HASH_ALL> {
     #[inline]
     pub fn insert_identity(&mut self, slot: u32, id_of: impl Fn(u32) -> Id) {
         self.hidden.insert(slot, &id_of);
+        self.concealed.note_new(slot);
         self.by_id.insert(slot, id_of);
     }
 
@@ -121,7 +131,7 @@ impl<const HASH_ALL: bool> Registry<HASH_ALL> {
 
     #[inline]
     pub fn find(&self, id: Id, id_of: impl Fn(u32) -> Id) -> Option<u32> {
-        self.by_id.find(id, id_of)
+        self.by_id.find(id, id_of).filter(|&slot| !self.concealed.contains(slot))
     }
 
     /// The slots that some identities are likeliest to have.
@@ -141,7 +151,8 @@ impl<const HASH_ALL: bool> Registry<HASH_ALL> {
             return self.given_name(slot).into();
         }
         let (given, id) = (self.given_name(slot), id_of(slot));
-        let is_ahead = |other| !self.hidden.contains(other) && id_of(other) < id;
+        let is_ahead =
+            |other| !self.hidden.contains(other) && !self.concealed.contains(other) && id_of(other) < id;
         let earliest = self.hidden.contains(slot) || !self.names.find_near(slot).any(is_ahead);
         if earliest { given.into() } else { derived(given, &format!("{id:?}")).into() }
     }
@@ -153,7 +164,7 @@ impl<const HASH_ALL: bool> Registry<HASH_ALL> {
 
     /// All that were given an id.
     pub fn given<'a>(&'a self, name: &'a str) -> impl Iterator<Item = u32> {
-        self.names.find(name)
+        self.names.find(name).filter(|&slot| !self.concealed.contains(slot))
     }
 
     /// Those of them that are not hidden.
@@ -182,7 +193,7 @@ impl<const HASH_ALL: bool> Registry<HASH_ALL> {
 
     /// All that share their id with another, and perhaps some that used to.
     pub fn namesakes(&self) -> impl Iterator<Item = u32> {
-        self.names.repeated()
+        self.names.repeated().filter(|&slot| !self.concealed.contains(slot))
     }
 
     /// Whether there are any such.
@@ -222,7 +233,7 @@ impl<const HASH_ALL: bool> Registry<HASH_ALL> {
 
     /// Every live slot, in no set order.
     pub fn slots(&self) -> impl Iterator<Item = u32> {
-        self.by_id.slots()
+        self.by_id.slots().filter(|&slot| !self.concealed.contains(slot))
     }
 
     /// Every live slot, in order of identity.
@@ -232,7 +243,11 @@ impl<const HASH_ALL: bool> Registry<HASH_ALL> {
 
     /// Those at some places in that order.
     pub fn stretch(&self, places: Range<usize>, id_of: impl Fn(u32) -> Id) -> Vec<u32> {
-        self.by_id.stretch(places, id_of)
+        if self.concealed.len() == 0 {
+            return self.by_id.stretch(places, id_of);
+        }
+        let all = self.by_id.stretch(0..self.by_id.len(), id_of).into_iter();
+        all.filter(|&slot| !self.concealed.contains(slot)).take(places.end).skip(places.start).collect()
     }
 }
 

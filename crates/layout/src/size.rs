@@ -106,7 +106,7 @@ impl Layout {
     pub fn size(&self) -> Size {
         Size {
             shapes: self.shapes.registry.counted_len(),
-            attributes: self.solver.columns().count(),
+            attributes: self.further_count(),
             constraints: self.constraints.counted_len() + self.checks.len(),
             written_bytes: self.size_bytes() - self.solver.computed_bytes(),
             computed_bytes: self.solver.computed_bytes(),

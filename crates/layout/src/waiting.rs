@@ -152,6 +152,10 @@ impl Waiting {
         self.entries.get(con)
     }
 
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty()
     }

@@ -3,7 +3,7 @@
 use crate::changes::{FIRST_CHANGING_SEED, FIRST_RESEATING_SEED, reseats};
 use crate::dice::Dice;
 use crate::forker::{FIRST_FORKING_SEED, FIRST_OUSTING_SEED};
-use crate::{freezes, imports, lapse, lines, missing, posts, rest, rings};
+use crate::{freezes, imports, lapse, lines, missing, pastes, posts, rest, rings};
 
 /// Within each [`FIRST_CHANGING_SEED`] seeds, ten million from here on draw each feature at random.
 pub const FIRST_BLENDED_SEED: u64 = 400_000_000;
@@ -18,6 +18,7 @@ pub fn every_family(place: u64) -> impl Iterator<Item = u64> + Send {
         freezes::FIRST_FREEZING_SEED,
         FIRST_BLENDED_SEED,
         posts::FIRST_POSTING_SEED,
+        pastes::FIRST_PASTING_SEED,
         lines::FIRST_THIN_SEED,
         rings::FIRST_RING_SEED,
     ];

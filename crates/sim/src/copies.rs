@@ -13,7 +13,7 @@ use crate::checks::{Check, Checked, convergence, durability, ensure, forks, orde
 use crate::connections::{Callee, Caller, Direction};
 use crate::dice::Topic;
 use crate::faults::Ambush;
-use crate::history::{Contents, Edits};
+use crate::history::{Contents, Edits, History};
 use crate::inboxes::secret_for;
 use crate::queue::{MS, SECOND};
 use crate::stored::{Shelf, owner};
@@ -21,6 +21,8 @@ use crate::world::{Event, World, note};
 
 /// Less than a real copy waits, so that a run can end.
 pub const EARLY_WAIT_US: u64 = 2 * SECOND;
+
+const MOST_SLICE_US: u64 = 100 * MS;
 
 /// One run of one copy.
 #[derive(Clone)]
@@ -65,6 +67,8 @@ pub struct Desk {
     pub is_twin: bool,
     saved_tickets: u64,
     pub vector: Vector,
+    /// While it takes a large edit in slices, how many edits have passed that, and the last ruling that has.
+    passed: Option<(usize, u64)>,
     /// The nodes that it chooses from.
     nodes: Vec<Callee>,
     /// Its connections, and the node of the first.
@@ -76,6 +80,17 @@ pub struct Desk {
 impl Desk {
     pub fn duplicate(&self) -> Self {
         Self { timer_us: u64::MAX, ..self.clone() }
+    }
+
+    /// What its copy says that it shows of the feed.
+    pub fn fed(&self, history: &History) -> Checked<Contents> {
+        let copy = self.copy.as_ref().expect("the copy is running");
+        let mut contents = history.contents(copy.vector());
+        if let Some(passed) = copy.passed() {
+            let edits = passed.edits.iter().map(|bytes| history.index_of(bytes)).collect::<Checked<_>>()?;
+            contents.join(&Contents { edits, rulings: passed.rulings });
+        }
+        Ok(contents)
     }
 
     pub fn copy(&mut self) -> &mut LocalCopy {
@@ -164,6 +179,7 @@ impl World<'_> {
             is_twin: false,
             saved_tickets: 0,
             vector: Vector::default(),
+            passed: None,
             nodes,
             connections: BTreeMap::new(),
             node: 0,
@@ -249,8 +265,14 @@ impl World<'_> {
             self.carry_out(copy, action);
         }
         let desk = &mut self.desks[copy];
-        let due_us =
+        let mut due_us =
             desk.copy().next_timer().map_or(u64::MAX, |due_us| due_us.saturating_sub(desk.clock_ahead_us));
+        let passed = desk.copy().passed().map(|it| (it.edits.len(), it.rulings));
+        if passed.is_some() {
+            // Slices take long here, so that edits and faults come between them.
+            due_us = self.queue.now_us() + self.dice.of(Topic::Desk(copy)).scale(100..=MOST_SLICE_US);
+            self.tally.path("a copy took a large edit in slices");
+        }
         if due_us < desk.timer_us {
             desk.timer_us = due_us;
             self.queue.at(due_us, Event::CopyTimer { copy });
@@ -266,7 +288,8 @@ impl World<'_> {
         desk.has_opened_apart |= events.iter().any(|event| matches!(event, CopyEvent::OpensApart { .. }));
         let loaded = events.iter().any(is_load);
         let running = desk.copy.as_ref().expect("the copy is running");
-        if loaded || (running.is_ready() && *running.vector() != desk.vector) {
+        let has_passed = std::mem::replace(&mut desk.passed, passed) != passed;
+        if loaded || has_passed || (running.is_ready() && *running.vector() != desk.vector) {
             desk.vector.clone_from(running.vector());
             if loaded {
                 self.note_withdrawn(copy);
@@ -275,8 +298,10 @@ impl World<'_> {
             self.take_stock(copy, has_met_twin, &events)?;
             // Which of its unsaved edits a clone shows depends on what it has found out.
             let is_plain = !has_met_twin || loaded && self.desks[copy].copy().undelivered() == 0;
-            let is_due =
-                loaded || events.contains(&CopyEvent::Patched) || self.dice.of(Topic::Desk(copy)).percent(5);
+            let is_due = loaded
+                || has_passed
+                || events.contains(&CopyEvent::Patched)
+                || self.dice.of(Topic::Desk(copy)).percent(5);
             if self.is_twin(copy) {
                 self.tally.check("a clone showed its own saved edits");
                 let desk = &mut self.desks[copy];
@@ -392,7 +417,16 @@ impl World<'_> {
     /// Works out what a copy holds now that its vector has moved, and checks that against what it held.
     fn take_stock(&mut self, copy: usize, has_met_twin: bool, events: &[CopyEvent]) -> Checked {
         let desk = &mut self.desks[copy];
-        let mut holds = self.history.contents(&desk.vector);
+        let mut holds = desk.fed(&self.history)?;
+        let is_colleagues = |edit: usize| !desk.own.contains(&edit);
+        if desk.passed.is_some_and(|it| it.0 > 0)
+            && holds.edits.difference(&desk.holds.edits).any(is_colleagues)
+        {
+            self.tally.path("an edit passed a large one");
+        }
+        if desk.passed.is_some_and(|it| it.1 > desk.holds.rulings) {
+            self.tally.path("a ruling passed a large edit");
+        }
         let shelf = desk.shelf.iter().filter(|_| desk.has_opened_apart);
         holds.edits.extend(shelf.flat_map(|it| it.acknowledged.ones()));
         if has_met_twin {
@@ -428,7 +462,25 @@ impl World<'_> {
         }
         self.tally.check("a copy is causally closed and has lost nothing");
         order::never_back(copy, &desk.holds, &holds)?;
-        order::causal(&self.history, copy, &desk.holds, &holds)?;
+        // A feed leaves out a side of a fork whose number it has had. A vector stands for whole batches, and so for that too.
+        // So of two edits with one number, an author may have lacked either, and this copy may never be fed the other.
+        let (layout, history) = (desk.copy.as_ref().expect("the copy is running").layout(), &self.history);
+        let is_left_out = |&edit: &usize| {
+            let Edit { writer, seq, .. } = history.edits[edit].edit;
+            let is_rival = |it: usize| {
+                it != edit && (history.edits[it].edit.writer, history.edits[it].edit.seq) == (writer, seq)
+            };
+            desk.passed.is_some()
+                && history.is_forged(edit)
+                && (seq <= layout.last_seq(writer) || history.saved.ones().any(is_rival))
+        };
+        order::causal(
+            history,
+            copy,
+            &desk.holds,
+            &holds,
+            &history.saved.ones().filter(is_left_out).collect(),
+        )?;
         desk.holds = holds;
         Ok(())
     }

@@ -29,7 +29,7 @@ enum Command {
         /// The first seed.
         #[arg(long, default_value_t = 0)]
         first: u32,
-        /// Take seeds from all 37 families in turn. `--first` then counts from the start of each.
+        /// Take seeds from all 41 families in turn. `--first` then counts from the start of each.
         #[arg(long)]
         every_family: bool,
         /// How many threads. 0 means one a core.

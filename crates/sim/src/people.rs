@@ -49,6 +49,7 @@ impl World<'_> {
         });
         let request = freezing.flatten().unwrap_or(request);
         let request = if self.has_posts { self.with_posting(copy, request) } else { request };
+        let request = if self.has_pastes { self.with_pasting(copy, request) } else { request };
         if !self.is_twin(copy) {
             return self.edit(copy, &request);
         }
@@ -88,7 +89,7 @@ impl World<'_> {
         order::shows_at_once(copy, desk.copy().layout(), request, &applied)?;
         if is_twin {
             self.history.forkers.insert(applied.writer);
-            desk.holds = self.history.contents(desk.copy().vector());
+            desk.holds = desk.fed(&self.history)?;
         }
         let mut after = desk.holds.clone();
         after.edits.extend(
@@ -98,6 +99,9 @@ impl World<'_> {
         desk.own.push(index);
         desk.holds.edits.extend((!is_twin).then_some(index));
         self.tally.work("edits made");
+        if desk.copy().passed().is_some() {
+            self.tally.path("an edit was made between two slices");
+        }
         if self.history.edits[index].edit.ops.iter().any(|op| matches!(op, Op::Provisos(_))) {
             self.tally.path("an edit said what it replaced");
         }

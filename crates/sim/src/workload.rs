@@ -2,7 +2,8 @@
 //!
 //! Every request is drawn from what its author sees. Many are refused on the spot, which is part of the test.
 
-use loft_layout::{Layout, Request, Value};
+use loft_authoring::Authoring;
+use loft_layout::{Layout, Request, Value, Writer};
 
 use crate::dice::Dice;
 use crate::forker::RECEIPT;
@@ -30,15 +31,28 @@ impl Habits {
 
 /// The next edit of an author who sees `layout`.
 pub fn request(dice: &mut Dice, habits: &Habits, layout: &Layout) -> Request {
-    let shapes = layout.shapes().filter(|shape| shape.kind() != RECEIPT);
-    let shapes = shapes.map(|shape| Shape { name: shape.name().into(), pipe: shape.kind() == "pipe" });
-    let constraints = layout.constraints().map(|constraint| constraint.name().into());
-    let mut author = Author { dice, habits, shapes: shapes.collect(), constraints: constraints.collect() };
+    let mut author = Author::of(dice, habits, layout);
     if author.dice.percent(10) {
         Request::Batch((0..author.dice.within(2..=4)).map(|_| author.single()).collect())
     } else {
         with_checks(author.single(), layout)
     }
+}
+
+/// A few new shapes and some definitions among them, of which a few may name an older shape.
+pub fn paste(dice: &mut Dice, habits: &Habits, layout: &Layout) -> Request {
+    let habits = &Habits { shapes: 30, ..*habits };
+    let mut author = Author::of(dice, habits, layout);
+    let older = std::mem::take(&mut author.shapes);
+    let mut items = Vec::from_iter((0..author.dice.within(3..=6)).map(|_| author.create()));
+    author.shapes.extend(author.dice.choose(&older).cloned());
+    for _ in 0..6 {
+        items.push(author.define());
+        if layout.clone().author(Writer::from_random(1), 0, &Request::Batch(items.clone())).is_err() {
+            items.pop();
+        }
+    }
+    Request::Batch(items)
 }
 
 /// A definition brings a check of much the same rule, and a removal takes a check with it.
@@ -87,7 +101,14 @@ struct Author<'a> {
     constraints: Vec<String>,
 }
 
-impl Author<'_> {
+impl<'a> Author<'a> {
+    fn of(dice: &'a mut Dice, habits: &'a Habits, layout: &Layout) -> Self {
+        let shapes = layout.shapes().filter(|shape| shape.kind() != RECEIPT);
+        let shapes = shapes.map(|shape| Shape { name: shape.name().into(), pipe: shape.kind() == "pipe" });
+        let constraints = layout.constraints().map(|constraint| constraint.name().into());
+        Self { dice, habits, shapes: shapes.collect(), constraints: constraints.collect() }
+    }
+
     fn single(&mut self) -> Request {
         if self.shapes.len() < 2 || (self.shapes.len() < self.habits.shapes && self.dice.percent(50)) {
             return self.create();

@@ -114,6 +114,22 @@ fn changing_the_servers_during_the_storm_keeps_every_promise() {
 }
 
 #[test]
+fn large_edits_are_taken_in_slices_and_passed_with_every_promise_kept() {
+    for (kind, count) in [(0, 400), (FIRST_FORKING_SEED, 100)] {
+        let first = kind + loft_sim::FIRST_PASTING_SEED;
+        let summary = passing(first..first + count);
+        for path in [
+            "a copy took a large edit in slices",
+            "an edit passed a large one",
+            "a ruling passed a large edit",
+            "an edit was made between two slices",
+        ] {
+            assert!(summary.tally.times(Section::Path, path) > 0, "no seed took the path: {path}");
+        }
+    }
+}
+
+#[test]
 fn an_import_in_loads_is_all_or_nothing() {
     let summary = passing(FIRST_IMPORTING_SEED..FIRST_IMPORTING_SEED + 400);
     for path in ["an import was shown", "an import stopped half way", "an import lost to a sweeper"] {

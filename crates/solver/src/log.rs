@@ -126,6 +126,11 @@ impl Solver {
         Some(changes)
     }
 
+    /// Has the next [changes](Self::take_changes) list an owner.
+    pub fn note_owner(&mut self, owner: u32) {
+        self.bodies.log.owner(owner);
+    }
+
     /// What an attribute moves with, if anything.
     #[inline]
     pub fn mover(&self, attr: Attr) -> Option<Mover> {

@@ -37,6 +37,10 @@ pub struct Tuning {
     pub frame_from_ops: usize,
     /// So many ops of one kind in a row are applied together.
     pub together_from_ops: usize,
+    /// An edit of so many ops may be *large*. Edits say which large ones their authors had, so all copies must agree on this.
+    pub large_from_ops: usize,
+    /// So many of its ops are prepared at a time.
+    pub slice_ops: usize,
     /// A walk upstream that meets this many attributes is kept as a basin.
     pub basin_from_attributes: usize,
     /// How many basins are kept.
@@ -62,6 +66,9 @@ impl Tuning {
         block_slots_log2: 5,
         frame_from_ops: 256,
         together_from_ops: 8,
+        large_from_ops: 4_096,
+        // A browser waits 4 ms for each timer.
+        slice_ops: if cfg!(target_family = "wasm") { 4_096 } else { 1_024 },
         basin_from_attributes: 256,
         max_basins: 32,
         max_definitions: 20_000,
@@ -82,6 +89,8 @@ impl Tuning {
         block_slots_log2: 1,
         frame_from_ops: 2,
         together_from_ops: 1,
+        large_from_ops: 4,
+        slice_ops: 2,
         basin_from_attributes: 3,
         max_basins: 3,
         max_definitions: 50,

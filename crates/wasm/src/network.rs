@@ -92,7 +92,8 @@ impl Session {
         while let Some(event) = self.copy.copy.poll_event() {
             events.extend(self.translate(event));
         }
-        let seen = postcard::to_stdvec(self.copy.copy.vector()).expect("a vector takes any bytes");
+        let passed = self.copy.copy.passed().map_or((0, 0), |it| (it.edits.len(), it.rulings));
+        let seen = postcard::to_stdvec(&(self.copy.copy.vector(), passed)).expect("a vector takes any bytes");
         if seen != self.seen {
             self.seen = seen;
             self.editor.layout_changed(self.copy.layout());

@@ -39,6 +39,8 @@ impl Level {
     pub const UNVOUCHED: Self = Self(9);
     /// The first at which a layout's founders take one founder's seed, and registers that have split are repaired.
     pub const ONE_SEED: Self = Self(9);
+    /// The first at which an edit says which large edits its author had, so that it can pass the others.
+    pub const SLICES: Self = Self(9);
     /// The first at which ledgers note the edits that are much earlier than their batches, and a cut reads those first.
     pub const STRAGGLERS: Self = Self(8);
     /// The first at which an edit says how many rulings its author had.

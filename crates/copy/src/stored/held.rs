@@ -63,7 +63,7 @@ impl Held {
     pub fn layout(&self) -> Option<Layout> {
         let (mut layout, mut vector) = (Layout::load(&self.snapshot).ok()?, self.vector.clone());
         for item in &self.feed {
-            merge(&mut layout, None, &mut vector, item, edits_in(item).ok()?, |_| {}).ok()?;
+            merge(&mut layout, &mut vector, item, edits_in(item).ok()?, |_| {}).ok()?;
         }
         show_own(&mut layout, &self.edits);
         layout.solve();
@@ -146,7 +146,7 @@ impl LocalCopy {
             name: name_for(&needs),
             needs,
             snapshot: self.layout.live_checkpoint().into(),
-            vector: self.vector.clone(),
+            vector: self.vector().clone(),
             feed: Vec::new(),
             edits: Vec::new(),
         })

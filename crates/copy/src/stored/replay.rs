@@ -220,7 +220,7 @@ impl StoredCopy {
             if item.is_patch() {
                 reload.mended_upto = 0;
             }
-            merge(&mut reload.layout, None, &mut reload.vector, item, edits_in(item)?, |_| {})?;
+            merge(&mut reload.layout, &mut reload.vector, item, edits_in(item)?, |_| {})?;
         }
         Ok(reload)
     }

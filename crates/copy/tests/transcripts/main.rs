@@ -14,6 +14,7 @@ mod saving;
 mod script;
 mod settlement;
 mod sides;
+mod slices;
 mod slow_lines;
 mod stored;
 mod twins;

@@ -354,6 +354,9 @@ impl Script {
     pub fn advance(&mut self) {
         self.copy.handle_date(self.now_us);
         self.copy.advance(self.now_us);
+        while self.copy.passed().is_some() {
+            self.copy.advance(self.now_us);
+        }
         self.drain();
     }
 

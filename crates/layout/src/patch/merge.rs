@@ -33,6 +33,7 @@ impl Layout {
     /// A copy must not have forgotten a writer that was retired after that base. After an error the layout can be
     /// read, but may hold a part of the patch, and should be replaced.
     pub fn merge(&mut self, patch: &[u8]) -> Result<(), DecodeError> {
+        self.forget_preparation();
         let (plain, version) = envelope::inflate(MAGIC, patch)?;
         let (header, columns, removed): (Header, _, _) = envelope::split(&plain, version, COLUMNS)?;
         let Header { base, writers, latest_time, unjudged, rejections, shapes, constraints } = header;

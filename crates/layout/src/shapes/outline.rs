@@ -30,6 +30,7 @@ impl Layout {
         slot < self.shape_slots()
             && self.shapes.slab[slot].tag != NONE
             && !self.shapes.registry.hidden.contains(slot)
+            && !self.shapes.registry.concealed.contains(slot)
     }
 
     /// A reader of outlines by slot, which also reads the further text attribute called `tag`.

@@ -40,7 +40,7 @@ impl Layout {
         );
         let mut counts = Counts {
             shapes: shapes.len(),
-            further: self.solver.columns().count(),
+            further: self.further_count(),
             constraints: constraints.len(),
             ..Counts::default()
         };

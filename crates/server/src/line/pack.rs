@@ -9,9 +9,11 @@
 //! steps  = two bits for each source in the table, for how far its dependency has moved; then a number for each 3
 //! edit   = 0 Entry | (1 writer seq | 2+slot*2 | 3+slot*2 seq) age length run*
 //! ```
+//!
+//! A writer is spelt out again when its [remarks](Remarks) change.
 
 use bytes::Bytes;
-use loft_layout::Writer;
+use loft_layout::{Remarks, Writer};
 use loft_wire::{Vector, put_runs, take_runs};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -28,7 +30,7 @@ const LONG_STEP: u64 = 3;
 /// No number or time gets this large, so one that was read can be added to.
 const COUNT_LIMIT: u64 = 1 << 62;
 
-/// What an encoded edit begins with: its writer, number and time.
+/// What an encoded edit begins with: its writer with any remarks, its number and its time.
 type Heading = (Writer, u64, u64);
 
 pub(super) fn put(out: &mut Vec<u8>, value: &impl Serialize) {
@@ -46,7 +48,9 @@ fn split(entry: &Entry) -> Option<(Heading, Bytes)> {
     let (heading, ops): (Heading, _) = postcard::take_from_bytes(&entry.bytes).ok()?;
     let (start, mut room) = (entry.bytes.len() - ops.len(), [0; 32]);
     let is_exact = *postcard::to_slice(&heading, &mut room).ok()? == entry.bytes[..start];
-    (is_exact && (heading.0.get(), heading.1) == (entry.writer, entry.seq))
+    // Below the level of this remark, the other end passes over an edit that has any.
+    let is_known = heading.0.get() == entry.writer || Remarks::of(&entry.bytes).calm_ticks.is_some();
+    (is_exact && is_known && (heading.0.unmarked().get(), heading.1) == (entry.writer, entry.seq))
         .then(|| (heading, entry.bytes.slice(start..)))
 }
 
@@ -80,7 +84,7 @@ impl Table {
     }
 
     fn note_edit(&mut self, (writer, seq, _): Heading, ops: Bytes) {
-        let slot = *self.slots.entry(writer.get()).or_insert(self.edits.len());
+        let slot = *self.slots.entry(writer.unmarked().get()).or_insert(self.edits.len());
         match self.edits.get_mut(slot) {
             Some(last) => *last = (writer, seq, ops),
             None => self.edits.push((writer, seq, ops)),
@@ -129,8 +133,8 @@ impl Table {
             return put(out, &(0u8, entry));
         };
         let last = self.slots.get(&entry.writer).map(|&slot| (slot, &self.edits[slot]));
-        match last {
-            None => put(out, &(1u8, writer, seq)),
+        match last.filter(|(_, last)| last.0 == writer) {
+            None => put(out, &(1u8, writer.abridged(), seq)),
             Some((slot, last)) if last.1.wrapping_add(1) == seq => put(out, &(2 + slot * 2)),
             Some((slot, _)) => put(out, &(3 + slot * 2, seq)),
         }
@@ -180,7 +184,11 @@ impl Table {
                 let entry = take(input)?;
                 return split(&entry).is_none().then_some(entry);
             }
-            1 => (take(input)?, take(input)?, &[]),
+            1 => {
+                let writer = take::<Writer>(input)?.abridged();
+                let last = self.slots.get(&writer.unmarked().get()).map(|&slot| &self.edits[slot].2[..]);
+                (writer, take(input)?, last.unwrap_or_default())
+            }
             code => {
                 let (writer, seq, ops) = self.edits.get(code / 2 - 1)?;
                 (*writer, if code % 2 == 0 { seq.wrapping_add(1) } else { take(input)? }, ops)
@@ -196,6 +204,6 @@ impl Table {
         take_runs(input, &mut bytes[start..])?;
         let bytes = Bytes::from(bytes);
         self.note_edit(heading, bytes.slice(start..));
-        Some(Entry { writer: writer.get(), seq, bytes })
+        Some(Entry { writer: writer.unmarked().get(), seq, bytes })
     }
 }

@@ -4,7 +4,7 @@ use loft_copy::Applied;
 use loft_layout::{Layout, Request};
 
 use super::{Check, Checked, ensure};
-use crate::history::{Contents, History, lacking};
+use crate::history::{Contents, Edits, History, lacking};
 
 /// An own edit is in the layout when the call returns, and the newest write always shows.
 pub fn shows_at_once(copy: usize, layout: &Layout, request: &Request, applied: &Applied) -> Checked {
@@ -19,11 +19,18 @@ pub fn shows_at_once(copy: usize, layout: &Layout, request: &Request, applied: &
     Ok(())
 }
 
-/// Each edit that is new to a copy comes with all that its author had seen.
-pub fn causal(history: &History, copy: usize, before: &Contents, now: &Contents) -> Checked {
+/// Each edit that is new to a copy comes with all that its author had seen, but for what its feed has `left_out`.
+pub fn causal(
+    history: &History,
+    copy: usize,
+    before: &Contents,
+    now: &Contents,
+    left_out: &Edits,
+) -> Checked {
     for edit in now.edits.difference(&before.edits) {
         let needs = &history.edits[edit].after;
-        let missing = lacking(&now.edits, &needs.edits);
+        let mut missing = lacking(&now.edits, &needs.edits);
+        missing.retain(|&it| !left_out.contains(it));
         ensure!(missing.is_empty(), Check::Causality, "c{copy} shows edit {edit} without edits {missing:?}");
         let number = needs.rulings;
         ensure!(number <= now.rulings, Check::Causality, "c{copy} shows edit {edit} without ruling {number}");
