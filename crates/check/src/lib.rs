@@ -54,7 +54,7 @@ pub fn check(input: impl BufRead) -> io::Result<Report> {
             }
             Ok(Record::Constraint(constraint)) => constraints.push((line, constraint)),
             Ok(Record::Check { id, rule }) => checks.push((line, id, rule)),
-            Ok(Record::OutOfRange | Record::Lack) => {}
+            Ok(Record::OutOfRange | Record::Unset | Record::Lack) => {}
             Err(message) => report.add(line, "", Kind::Malformed.because(message)),
         }
     }

@@ -37,6 +37,8 @@ pub enum Record {
     },
     /// The number behind some `null`. That is judged as an error all the same.
     OutOfRange,
+    /// An attribute that has no value. It is judged as the 0 or the empty text that it shows.
+    Unset,
     /// A fitting outside the part that the file has.
     Lack,
 }
@@ -69,6 +71,8 @@ impl Record {
             take_text(&mut fields, "out_of_range")?;
             take::<f64>(&mut fields, "value")?.ok_or("\"value\" is missing")?;
             Ok(Record::OutOfRange)
+        } else if fields.contains_key("unset") {
+            take_text(&mut fields, "unset").map(|_| Record::Unset)
         } else if fields.contains_key("lacks") {
             take_text(&mut fields, "lacks").and(take_text(&mut fields, "pipe")).map(|_| Record::Lack)
         } else {
