@@ -209,11 +209,7 @@ impl Session {
         if std::mem::replace(&mut listing.explained, shown.map(|it| it.keys[0])) != listing.explained {
             let rejected = shown.and_then(|report| {
                 let Matter::Rejected { rejection, .. } = &report.matter else { return None };
-                Some((
-                    rejection,
-                    report.pieces.first()?,
-                    Request::Batch(LocalCopy::dismissal(report).collect()),
-                ))
+                Some((rejection, report.pieces.first()?, LocalCopy::dismissal(report).collect()))
             });
             self.editor.show_rejection(copy.layout(), rejected);
             events.push(json!({"type": "explained"}));

@@ -45,9 +45,9 @@ pub struct Problem {
     /// The shapes in that rule, and in the edit that a fix tries again.
     #[serde(skip)]
     meant: Named,
-    /// For a rejection, the request that takes it out of the inbox.
+    /// For a rejection, the requests that take it out of the inbox.
     #[serde(skip)]
-    dismissal: Option<Request>,
+    dismissal: Vec<Request>,
 }
 
 /// A constraint to remove, after which the edit is tried again.
@@ -143,7 +143,7 @@ impl Problem {
             fixes,
             check: None,
             meant: Named::default(),
-            dismissal: None,
+            dismissal: Vec::new(),
         }
     }
 
@@ -367,8 +367,8 @@ impl Editor {
         self.focus.invalidate();
     }
 
-    /// Says which rejection of the inbox is to be on show, if any: why, the definition, and the request that dismisses it.
-    pub fn show_rejection(&mut self, layout: &Layout, rejected: Option<(&Rejection, &Piece, Request)>) {
+    /// Says which rejection of the inbox is to be on show, if any: why, the definition, and the requests that dismiss it.
+    pub fn show_rejection(&mut self, layout: &Layout, rejected: Option<(&Rejection, &Piece, Vec<Request>)>) {
         self.focus.invalidate();
         self.trouble.problem.take_if(|_| rejected.is_some());
         self.trouble.rejection = rejected.map(|(rejection, piece, dismissal)| {
@@ -397,12 +397,7 @@ impl Editor {
                     }
                     None => "A colleague turned or replaced it at the same time, and theirs stands.".into(),
                 };
-                return Problem {
-                    title: "Your check was rejected".into(),
-                    message,
-                    dismissal: Some(dismissal),
-                    ..clash
-                };
+                return Problem { title: "Your check was rejected".into(), message, dismissal, ..clash };
             }
             let cause = if rejection.reason == Reason::Cycle {
                 "closes a loop"
@@ -416,7 +411,7 @@ impl Editor {
                 message: format!("A colleague’s change came first. {}", clash.message),
                 check: Some(eq).filter(|eq| !eq.contains(":=") && !is_watched(layout, eq)),
                 meant: Named::in_ties(layout, &request),
-                dismissal: Some(dismissal),
+                dismissal,
                 ..clash
             }
         });
@@ -425,7 +420,7 @@ impl Editor {
     /// Puts the problem on show away, and says whether there was one. A rejection leaves the inbox.
     pub(crate) fn close_problem(&mut self, host: &mut impl Host) -> bool {
         self.focus.invalidate();
-        let dismissal = || self.trouble.rejection.as_ref()?.dismissal.clone();
+        let dismissal = || Some(Request::Batch(self.trouble.rejection.as_ref()?.dismissal.clone()));
         self.trouble.problem.take().is_some() || dismissal().is_some_and(|it| host.edit(&it).is_ok())
     }
 
@@ -442,7 +437,7 @@ impl Editor {
             Some(check) => Request::Uncheck { check },
             None => Request::Remove { constraint: it.name().into() },
         }));
-        let dismissal = Vec::from_iter(problem.dismissal.clone());
+        let dismissal = problem.dismissal.clone();
         let watch = self.define_all(host.layout(), check.iter().cloned().map(Tie::check).collect());
         let request = Request::Batch([&removal, items(&retry), items(&watch), &dismissal].concat());
         let fixed = self.commit(host, "Replace constraint", &request);

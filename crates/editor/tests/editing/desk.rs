@@ -176,7 +176,7 @@ impl Desk {
         for entry in lost.entries().filter(is_new) {
             if let Work::Rejected { rejection, piece } = &entry.work {
                 let dismissal = Request::Close { key: entry.key(), closing: Closing::DismissedByLoser };
-                self.editor.show_rejection(layout, Some((rejection, piece, dismissal)));
+                self.editor.show_rejection(layout, Some((rejection, piece, vec![dismissal])));
             }
         }
     }
