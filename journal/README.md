@@ -29,6 +29,8 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Copies that read a standard, and tags](standards-and-tags.md)
 - [Functions, and a pipe's length](functions-and-lengths.md)
 - [A relation has an identity](a-relation-has-an-identity.md)
+- [What outlives a removal](what-outlives-a-removal.md)
+- [Scattered moves, relinking, and arrays that grow](scattered-moves-by-their-ways.md)
 
 ### The layout, and its size
 
@@ -43,6 +45,9 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [What wide edits cost](what-wide-edits-cost.md)
 - [The whole edit, made cheaper](the-whole-edit-made-cheaper.md)
 - [Small edits beside large ones, on cores of their own](small-edits-on-cores-of-their-own.md)
+- [A paste in slices](a-paste-in-slices.md)
+- [What a large edit costs its author](what-a-large-edit-costs-its-author.md)
+- [A starved copy](a-starved-copy.md)
 - [Moves without a record](moves-without-a-record.md)
 - [Levelling that ends, and relays that come first](levelling-that-ends.md)
 - [An import behind a curtain](an-import-behind-a-curtain.md)
@@ -66,6 +71,8 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [One beat for a crowded machine](one-beat.md)
 - [What stands above the wire](what-stands-above-the-wire.md)
 - [Where the time goes](where-the-time-goes.md)
+- [Where the time goes on one machine](where-the-time-goes-on-one-machine.md)
+- [The busiest layout, old and new on the same machines](the-busiest-layout-old-and-new.md)
 - [What a packet costs](what-a-packet-costs.md)
 - [One cadence](one-cadence.md)
 - [Solving while behind](solving-while-behind.md)
