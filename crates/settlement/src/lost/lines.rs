@@ -33,7 +33,10 @@ impl Lines {
 
     /// A shape's origin, unless it is the only one that its line has had.
     pub(super) fn origin_of(&self, layout: &Layout, shape: Id) -> Option<Id> {
-        let live = || layout.shape_with(shape).map(|it| it.origin()).filter(|&it| it != shape);
+        let live = || {
+            Some(layout.raw().origin_of(shape))
+                .filter(|&it| it != shape && layout.shape_with(shape).is_some())
+        };
         self.origins.get(&shape).map(|it| it.0).or_else(live)
     }
 

@@ -394,7 +394,8 @@ impl Recorder {
             self.aftermath.lost.supersede(shape, field, write, *rules);
             if last.replace(shape) != Some(shape) {
                 self.stirred.shapes.insert(shape);
-                is_here = layout.shape_with(shape).is_some();
+                is_here = self.gestures.has_found_all || layout.shape_with(shape).is_some();
+                debug_assert_eq!(is_here, layout.shape_with(shape).is_some());
                 origin = self.lines.origin_of(layout, shape);
                 contests = self.contests.get_mut(&shape);
             }

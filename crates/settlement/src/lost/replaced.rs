@@ -135,6 +135,9 @@ pub(crate) struct Gestures {
     /// From level 9, the slots in the row of each edit that has ended constraints after an overdue edit, and in its turn.
     #[serde(skip)]
     removals: BTreeMap<Priority, Encoded<(Id, Field, Option<Slot>)>>,
+    /// Whether the layout has every shape that the edit in hand writes.
+    #[serde(skip)]
+    pub has_found_all: bool,
 }
 
 impl Gestures {
@@ -173,9 +176,11 @@ impl Gestures {
             let attr = layout.raw().attr_of(shape, &field).filter(|&it| !layout.raw().is_unwritten(it));
             (shape, field, attr.map(|attr| (written(attr).1, layout.raw().typed(attr, written(attr).0))))
         };
+        self.has_found_all = true;
         for ((priority, op), slot) in edit.parts().zip(layout.raw().written_shapes(edit)) {
             match op {
                 Op::Write { shape, field, .. } => {
+                    self.has_found_all &= slot.is_some();
                     let (shape, Some(slot)) = (shape.resolve(here), slot) else { continue };
                     let attr = layout.raw().attr(slot, field).filter(|&it| !layout.raw().is_unwritten(it));
                     let old = attr.map(|attr| (attr, written(attr)));

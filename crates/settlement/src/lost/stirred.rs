@@ -31,6 +31,7 @@ impl Stirred {
     /// The same, but perhaps without those that it has given before, unless their shapes have been listed again.
     pub fn fallen_since(&mut self, layout: &Layout, open: &Open) -> Vec<Priority> {
         let mut shapes = std::mem::take(&mut self.shapes);
+        self.shapes.reserve(shapes.len());
         match layout.take_changes().filter(|_| self.listed <= MOST_SLACK * open.len()) {
             Some(changes) => {
                 for moved in changes.movers.iter().filter_map(|mover| self.by_mover.remove(mover)) {
@@ -45,7 +46,9 @@ impl Stirred {
                 shapes.extend(open.shapes());
             }
         }
-        let mut fallen = Vec::new();
+        // Shapes lie in memory mostly in this order.
+        let (mut shapes, mut fallen) = (Vec::from_iter(shapes), Vec::new());
+        shapes.sort_unstable();
         for shape in shapes {
             let has_fallen = |write: &Write| {
                 let shows = reading::shows(layout, shape, &write.place.1, &write.value);
