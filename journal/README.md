@@ -48,6 +48,8 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [A paste in slices](a-paste-in-slices.md)
 - [What a large edit costs its author](what-a-large-edit-costs-its-author.md)
 - [A starved copy](a-starved-copy.md)
+- [What settling a drag costs](what-settling-a-drag-costs.md)
+- [A server at a light load](a-server-at-a-light-load.md)
 - [Moves without a record](moves-without-a-record.md)
 - [Levelling that ends, and relays that come first](levelling-that-ends.md)
 - [An import behind a curtain](an-import-behind-a-curtain.md)

@@ -51,3 +51,14 @@ Another model, which wrote none of them, read the tests that changed after `65e5
 | `relations_last.rs`, turns and making room | Expected failures | Stricter: four orders, bounds, and relations from level 8 |
 | `yard.rs` | Out of date: a real server reloads from `live_checkpoint` | Yes. But no test has a server that lacks what only that keeps, as after a patch, and that bug is open |
 | The deleted scripts of open bugs, and their kits | Their bugs are fixed | Nearly. Those for lists, drawings and the PCF became tests in one process. That for two revisions at once checks the rows, and no test checks that the earlier's importer is told. On two sites that were cut apart, they were |
+
+## The simulator's checks, beside slices
+
+A model that wrote neither check read both changes.
+
+| check | finding |
+|---|---|
+| `order::causal` no longer wants a fork's contested sides of a copy that is between slices | Accepted. It excuses only forged edits whose number the copy has, or that have a saved rival, and only while something passes. The copy's vector counted those as held before |
+| `Activity` takes the `distance` of any change that others interrupted, and not only of a gesture | The check was wrong, at seeds 317, 1304, 1828 and 1890. An edit whose verdict is settled later has two steps too, and `distance` is what a take-back uses. The sum must still be exact |
+
+Nobody has read the wider generator of `authoring/tests/pastes` a second time. Its limits are as they were.

@@ -285,3 +285,10 @@ fn seeds_that_blend_features_keep_every_promise() {
     let seeds = (0..120).map(|seed| loft_sim::FIRST_BLENDED_SEED + seed + seed % 4 * FIRST_CHANGING_SEED);
     passing(seeds);
 }
+
+/// A known issue. A change of timing can move it to other seeds.
+#[test]
+#[should_panic(expected = "no inbox has")]
+fn after_a_fork_all_lost_work_is_told() {
+    passing([2_450_900_021].into_iter());
+}

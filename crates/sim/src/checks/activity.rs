@@ -45,9 +45,11 @@ pub fn adds_up(settled: Layout, changes: &Changes, library: &mut dyn Library, ta
     }
     for (place, last) in last {
         let moves = listed.remove(&place).unwrap_or_default();
-        // Between the first and the last edit of a gesture, colleagues may move the shape too.
+        // Between the first and the last edit of a gesture, or between two steps of one edit, others may move the shape too.
         let distance = |(change, shift): &(&ChangeId, &Shift)| match (&shift.before, &shift.after) {
-            (Value::Number(_), Value::Number(_)) if gestures.contains(change) => Some(shift.distance),
+            (Value::Number(_), Value::Number(_)) if gestures.contains(change) || shift.is_interrupted => {
+                Some(shift.distance)
+            }
             (Value::Number(before), Value::Number(after)) => Some(after - before),
             _ => None,
         };
