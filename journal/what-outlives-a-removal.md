@@ -21,7 +21,7 @@ The author's copy finds the heirs: a constraint or check with the id of one that
 An heir is an orphan if a removal of a forerunner misses, or if its forerunner had gone when it came. Three guards keep a server from removing what nobody meant to:
 
 - A removal that finds its target orphans nothing. Otherwise removing one of two rival heirs would take the other.
-- An edit that gives the id again is a rival, and no removal. Otherwise a new gap could be rejected for the turned constraint, which would then go too.
+- An edit that [replaces the forerunner](bugs/two-replacements-left-no-tie.md), or gives the id again, is a rival, and no removal. Otherwise a new gap could be rejected for the turned constraint, which would then go too.
 - A forerunner that was rejected, or that has a living namesake, was not removed.
 
 What a layout knows of heirs depends on the order of arrival. Like the list of removed identities it is in a server's own checkpoint, and in no digest.

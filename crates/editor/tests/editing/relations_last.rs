@@ -517,6 +517,29 @@ fn a_turned_constraint_stays_if_nobody_has_removed_it() {
 }
 
 #[test]
+fn of_a_turn_and_a_replacement_under_another_id_one_stands() {
+    for made in [[ANA, BEN], [BEN, ANA]] {
+        for sent in [[ANA, BEN], [BEN, ANA]] {
+            for at_once in [1, 2] {
+                let mut yard = with(ordinary("B.x = A.right + 200"), 9);
+                yard.desks.iter_mut().for_each(|it| it.host.states_in_full = true);
+                for who in made {
+                    let tie = |id, gap| json!({"op": "define", "constraint": id, "eq": format!("B.x = A.right + {gap}")});
+                    let edits = match who {
+                        ANA => json!([remove("c1"), tie("c1", 250), {"op": "set", "values": {"A.y": 5}}]),
+                        _ => json!([remove("c1"), tie("other", 300)]),
+                    };
+                    yard.at(who).edit(json!({"op": "batch", "edits": edits}));
+                }
+                sent.chunks(at_once).for_each(|who| yard.send(who));
+                yard.sweep();
+                assert_eq!(yard.live.constraints().count(), 1, "{made:?} {sent:?} {at_once}");
+            }
+        }
+    }
+}
+
+#[test]
 fn a_root_is_not_rounded_before_it_is_used() {
     let eq = "A.x := 10000 * sqrt(2)";
     let [mut typed, mut scripted] = [0; 2].map(|_| Desk::boxes(&[(0, 0)], &[]));

@@ -165,7 +165,7 @@ impl Layout {
         constraint.or_else(|| Some(self.checks.given_name(self.checks.find(id)?)))
     }
 
-    /// Whether a constraint or a check with some id has gone, though it was not rejected, and nothing has taken its place.
+    /// Whether a constraint or a check with some id has gone, though it was not rejected, and nothing has taken or may take its place.
     fn was_removed(&self, id: Id, name: &str) -> bool {
         let constraints = self.raw().constraints_given(name).map(|con| self.solver.priority(con));
         let is_plain = |id: &Id| {
@@ -174,19 +174,22 @@ impl Layout {
         };
         let checks = self.checks.given(name).map(|it| self.checks.get(it).id);
         self.given_to(id).is_none()
+            && !self.reserve.replaced.contains_key(&id)
             && !self.rejections.contains_key(&(id.writer(), id))
             && constraints.filter(is_plain).chain(checks).all(|it| self.heirs.orphans.contains(&it))
     }
 
-    /// An edit that gives the same id again has replaced the forerunner in its own way, and the verdicts decide between those.
+    /// An edit that replaces the forerunner, or gives its id again, is a rival of the heir, and the verdicts decide between those.
     fn note_missed_removals(&mut self, edit: &Edit) {
         let given = std::cell::LazyCell::new(|| BTreeSet::from_iter(edit.ops.iter().filter_map(given_by)));
+        let replaced = std::cell::LazyCell::new(|| BTreeSet::from_iter(edit.replacements().map(|it| it.0)));
         let removals =
             edit.parts_asked_for().filter(|it| it.2).filter_map(|it| removed_by(it.1, edit.priority()));
         for old in removals {
             let line = self.heirs.line_of(old);
             let is_replaced = || line.iter().filter_map(|&it| self.given_to(it)).any(|it| given.contains(it));
-            if !line.is_empty() && self.given_to(old).is_none() && !is_replaced() {
+            if !line.is_empty() && self.given_to(old).is_none() && !is_replaced() && !replaced.contains(&old)
+            {
                 self.heirs.orphans.extend(line);
             }
         }
