@@ -173,7 +173,12 @@ impl Desk {
         let mut lost = self.host.lost.clone();
         lost.look(layout, usize::MAX);
         let is_new = |entry: &&Entry| verdicts.iter().any(|it| it.id == entry.id);
-        for entry in lost.entries().filter(is_new) {
+        // An inbox shows a relation by its constraint, so those come last.
+        let mut entries = Vec::from_iter(lost.entries().filter(is_new));
+        entries.sort_by_key(|entry| {
+            verdicts.iter().any(|it| it.id == entry.id && it.subject == loft_layout::Subject::Constraint)
+        });
+        for entry in entries {
             if let Work::Rejected { rejection, piece } = &entry.work {
                 let dismissal = Request::Close { key: entry.key(), closing: Closing::DismissedByLoser };
                 self.editor.show_rejection(layout, Some((rejection, piece, vec![dismissal])));

@@ -628,6 +628,18 @@ fn a_new_relation_whose_constraint_is_rejected_is_rejected_whole() {
 }
 
 #[test]
+#[should_panic(expected = "Replace has failed")]
+fn a_rejected_relation_can_replace_its_rival() {
+    let mut yard = yard();
+    yard.at(ANA).edit(relate("even", "C.x - B.x = B.x - A.x"));
+    yard.at(BEN).edit(relate("wider", "C.x - B.x = B.x - A.x + 500"));
+    yard.settled([]);
+    let ben = yard.at(BEN);
+    assert!(ben.problem()["fixes"][0].is_object(), "{}", ben.problem());
+    assert_eq!(ben.call("fix", json!({"index": 0})), true, "Replace has failed: {}", ben.problem());
+}
+
+#[test]
 #[should_panic(expected = "more than 255 attributes")]
 fn a_shape_takes_any_number_of_bounds() {
     let mut desk = Desk::boxes(&[(9000, 0)], &[]);
