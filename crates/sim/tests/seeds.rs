@@ -292,3 +292,10 @@ fn seeds_that_blend_features_keep_every_promise() {
 fn after_a_fork_all_lost_work_is_told() {
     passing([2_450_900_021].into_iter());
 }
+
+/// A known issue, like the one above.
+#[test]
+#[should_panic(expected = "without edits")]
+fn a_clone_that_takes_a_paste_in_slices_keeps_the_causal_order() {
+    passing([2_507_400_101, 2_507_502_249].into_iter());
+}
