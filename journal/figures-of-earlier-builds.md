@@ -1,6 +1,6 @@
 # Figures of earlier builds
 
-The manual gives only figures of the present version. These were in it until 0.4.0, each with its method, and are kept to compare against. Most are of 0.1.0 or 0.2.0, or were taken on a loaded machine.
+The manual gives only figures of the present version. These were once in it, each with its method, and are kept to compare against. Most are of 0.1.0 or 0.2.0, or were taken on a loaded machine.
 
 ## Performance: method
 
@@ -938,3 +938,62 @@ Machines of two cores at three sites, with a full-size layout and 12 copies for 
 | 72 | 160,000 | 69 to 76 † | 86 to 239 | 188 to 488 † |
 
 These are bursts: in that build verdicts fell up to 8 s behind, or 13 at the higher rate. Each server of a layout handles every edit, so more machines do not help one layout, which falls behind at 60,000 a second.
+
+## 0.6.0 beside 0.5.0: on one machine
+
+On an idle virtual machine with 32 AMD EPYC cores. Every run ended with one digest and nothing lost.
+`bench/main_job.py --seconds 8 --seed SEED CASE` runs nine servers at three sites 80 ms apart, and 96 copies of the full layout, at 3,000 edits a second. A case names the layout's [habits](../docs/workloads.md#layouts).
+The wire takes 42 ms. 0.6.0 ran by turns with 0.5.0 on seeds 9911, 9912 and 9913:
+
+| `ordinary` | target | 0.6.0 | 0.5.0 |
+|---|--:|--:|--:|
+| `visible_ms`, p50 | | **47.5, 47.6, 47.1** | 46.6, 46.5, 46.8 |
+| p99 | 50 | 52.9, **52.6, 52.2** | 54.8, 51.1, 51.8 |
+| `verdict_ms`, p99 | | 101, 104, 101 | 120, 99, 97 |
+| a server's processor time, ms a second | 265 | 529, 509, 488 | 752, 728, 745 |
+| the largest one's peak memory, MB | | 583, 595, 597 | 562, 572, 657 |
+
+| `--seconds 6 --clients 48 --up=--sites=6 rate=530` | target | 0.6.0 | 0.5.0 |
+|---|--:|--:|--:|
+| `visible_ms`, p50 | | 44.8, 44.8, 45.2 | 50.0, 49.8, 49.6 |
+| p99 | 50 | 50.9, 50.4, 51.8 | 56.3, 56.6, 55.3 |
+| a server's processor time, ms a second | 100 | **380, 384, 417** | 293, 264, 271 |
+
+**Every target is missed.** At the peak, [rounds](one-cadence.md) save a third of a server's time, and cost about 1 ms. At six sites under a light load, edits show 5 ms sooner and servers work two fifths more. Most of their time [goes on packets and fsyncs](what-a-packet-costs.md).
+Both builds had the inputs of `loft generate --flat`.
+
+Beside large edits, six copies had [these figures](small-edits-on-cores-of-their-own.md) before servers worked in rounds.
+
+## 0.6.0: an old cluster
+
+`aged` gives the cluster a year's past before the import: 3,650 wakings of all nine servers, 365,000 runs of clients, and 5,475 lost writes. The product's servers make that in virtual time. The target is a new cluster's figures, within 10%.
+
+```sh
+cargo build --release -p loft -p loft-node --bins --example age
+bench/main_job.py --seconds 8 --runs 3 ordinary aged
+```
+
+Ageing takes about ten minutes. In two runs by turns, at `7f2da563` with seed 9104, **memory misses the target:**
+
+| | aged | new |
+|---|--:|--:|
+| `visible_ms`, p99 | 54.3, 51.9 | 51.9, 52.4 |
+| a server's processor time, ms a second | 849, 775 | 774, 761 |
+| the largest one's peak memory, MB | 766, 709 | 553, 552 |
+
+Later builds have been measured only on [a lone aged server](a-row-for-every-run.md), whose peak is 145 MB over a new one's. That misses too.
+
+## 0.6.0: a group of yards
+
+`bench/yard.py`: six sites 80 ms apart, each with 16 machines of six cores, hold 20 layouts of a million shapes. 138 hosts of eight cores run 5,015 full copies, which make 20,000 ordinary edits a second, with TLS and large packets.
+All are virtual machines on shared hosts, which withheld a fifth of their time, and their network is tunnelled through their own cores. A bare round trip in a site took 7 ms at p50, and 58 at p99.
+
+This is one run of 30 s, at `02ab00e3`. **Every layout ended on one digest, with nothing lost. Every p99 misses the target of 50 ms.**
+
+| ms | `visible_ms` p50 | p99 | the bare paths' p99 | `saved_ms` p99 | `verdict_ms` p99 |
+|---|--:|--:|--:|--:|--:|
+| 19 layouts of 185 copies and 527 edits a second | 97 to 140 | 130 to 255 | 118 | 49 to 109 | 203 to 514 |
+| the busiest, with 1,500 copies and 10,000 a second | 719 | **1,671** | 132 | 310 | 483 |
+| the busiest, run alone | 321 | 614 | | 186 | 425 |
+
+The last copies are on the hosts that get least processor time. [Where the time goes](where-the-time-goes.md) has each phase, and how the bare paths are counted.
